@@ -1,0 +1,124 @@
+package io.yardmaster.common;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The declaration of one typed setting.
+ *
+ * @param defaultText the default, as it would be written in a configuration file
+ * @param parser throws {@link IllegalArgumentException} with the expected form on invalid text
+ */
+public record Setting<T>(
+    String name, String defaultText, String description, Function<String, T> parser) {
+  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,15})\\s*([A-Za-z]*)");
+  private static final ImmutableMap<String, Long> MILLIS_BY_UNIT =
+      ImmutableMap.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+  private static final ImmutableMap<String, Long> BYTES_BY_UNIT =
+      ImmutableMap.of(
+          "",
+          1L,
+          "b",
+          1L,
+          "kb",
+          1_000L,
+          "mb",
+          1_000_000L,
+          "gb",
+          1_000_000_000L,
+          "kib",
+          1L << 10,
+          "mib",
+          1L << 20,
+          "gib",
+          1L << 30);
+
+  public static Setting<String> ofString(String name, String defaultText, String description) {
+    return new Setting<>(name, defaultText, description, text -> text);
+  }
+
+  /** Declares a comma-separated list. */
+  public static Setting<List<String>> ofList(String name, String defaultText, String description) {
+    return new Setting<>(
+        name,
+        defaultText,
+        description,
+        Splitter.on(',').trimResults().omitEmptyStrings()::splitToList);
+  }
+
+  public static Setting<Boolean> ofBoolean(String name, boolean defaultValue, String description) {
+    return new Setting<>(name, String.valueOf(defaultValue), description, Setting::parseBoolean);
+  }
+
+  public static Setting<Integer> ofInt(
+      String name, int defaultValue, int minimum, String description) {
+    return new Setting<>(
+        name, String.valueOf(defaultValue), description, text -> parseInt(text, minimum));
+  }
+
+  /**
+   * Declares a duration such as {@code 500ms}, {@code 30s}, {@code 5m}, {@code 1h} or {@code 1d}.
+   */
+  public static Setting<Duration> ofDuration(String name, String defaultText, String description) {
+    return new Setting<>(
+        name,
+        defaultText,
+        description,
+        text ->
+            Duration.ofMillis(
+                parseQuantity(text, MILLIS_BY_UNIT, "a duration such as 500ms, 30s or 5m")));
+  }
+
+  /** Declares a size such as {@code 4096}, {@code 50MB} or {@code 256MiB}. */
+  public static Setting<Long> ofBytes(String name, String defaultText, String description) {
+    return new Setting<>(
+        name,
+        defaultText,
+        description,
+        text -> parseQuantity(text, BYTES_BY_UNIT, "a size such as 50MB or 256MiB"));
+  }
+
+  /** Declares a {@code host:port} address. */
+  public static Setting<String> ofAddress(String name, String defaultText, String description) {
+    return new Setting<>(name, defaultText, description, Setting::parseAddress);
+  }
+
+  private static boolean parseBoolean(String text) {
+    checkArgument(
+        text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"), "expected true or false");
+    return Boolean.parseBoolean(text);
+  }
+
+  private static int parseInt(String text, int minimum) {
+    Long value = Longs.tryParse(text);
+    if (value == null || value < minimum || value > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException("expected a 32-bit integer of at least " + minimum);
+    }
+    return value.intValue();
+  }
+
+  private static String parseAddress(String text) {
+    checkArgument(HostAndPort.fromString(text).hasPort(), "expected host:port");
+    return text;
+  }
+
+  private static long parseQuantity(String text, Map<String, Long> units, String expectedForm) {
+    Matcher matcher = QUANTITY.matcher(text);
+    Long unit = matcher.matches() ? units.get(matcher.group(2).toLowerCase(Locale.ROOT)) : null;
+    if (unit == null) {
+      throw new IllegalArgumentException("expected " + expectedForm);
+    }
+    return Math.multiplyExact(Long.parseLong(matcher.group(1)), unit);
+  }
+}
