@@ -1,0 +1,117 @@
+package io.yardmaster.metadata;
+
+import io.yardmaster.protocol.ReplicaInfo;
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.Request;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * All journaled state at one journal index, except finished transactions and their labels.
+ *
+ * <p>Immutable, so any thread may read it. Consecutive images share what did not change: a commit
+ * copies a few map nodes, and leaves {@link #catalog} and every {@link Table} the same objects.
+ *
+ * @param partitions by id, including recycled ones
+ * @param unfinishedTransactions by txn_id
+ * @param idBlocks the open ones, by coordinator address
+ */
+public record MetadataImage(
+    long journalIndex,
+    ClusterState cluster,
+    PSortedMap<Long, StorageNode> nodes,
+    Catalog catalog,
+    Accounts accounts,
+    PSortedMap<Long, Partition> partitions,
+    PSortedMap<Long, UnfinishedTransaction> unfinishedTransactions,
+    PSortedMap<String, IdBlock> idBlocks) {
+
+  public static final MetadataImage EMPTY =
+      new MetadataImage(
+          0,
+          ClusterState.newBuilder()
+              .setFirstId(1)
+              .setNextId(1)
+              .setFirstTxnId(1)
+              .setNextTxnId(1)
+              .build(),
+          TreePMap.empty(),
+          Catalog.EMPTY,
+          Accounts.EMPTY,
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty());
+
+  public long epoch() {
+    return cluster.getEpoch();
+  }
+
+  /** Returns a bound above the id of every object in this image and below that of any later one. */
+  public long nextId() {
+    return cluster.getNextId();
+  }
+
+  /** Returns the partition, or throws {@code PARTITION_NOT_FOUND}. */
+  public Partition getPartition(long partitionId) {
+    Partition partition = partitions.get(partitionId);
+    if (partition == null) {
+      throw new YardmasterException(
+          ErrorCode.PARTITION_NOT_FOUND, "Unknown partitionId=" + partitionId);
+    }
+    return partition;
+  }
+
+  /** Returns the node, or throws {@code OBJECT_NOT_FOUND}. Every node of a layout exists. */
+  public StorageNode getNode(long nodeId) {
+    StorageNode node = nodes.get(nodeId);
+    if (node == null) {
+      throw new YardmasterException(ErrorCode.OBJECT_NOT_FOUND, "Unknown nodeId=" + nodeId);
+    }
+    return node;
+  }
+
+  /** Returns the table of a partition of this image, even if either is recycled. */
+  public Table getTableOf(Partition partition) {
+    return requireNonNull(catalog.tables().get(partition.tableId()));
+  }
+
+  /** Returns whether a commit of {@code txnId} could still be accepted (S4). */
+  public boolean isIdBlockOpen(long txnId) {
+    for (IdBlock block : idBlocks.values()) {
+      if (block.getFirstTxnId() <= txnId && txnId < block.getEndTxnId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether this journal leased {@code txnId} and has closed its block since (S5). */
+  public boolean isIdBlockClosed(long txnId) {
+    return cluster.getFirstTxnId() <= txnId && txnId < cluster.getNextTxnId() && !isIdBlockOpen(txnId);
+  }
+
+  /** Returns whether a layout has the replica that a node describes. */
+  public boolean isPlaced(ReplicaInfo replica) {
+    Partition partition = partitions.get(replica.getPartitionId());
+    if (partition == null) {
+      return false;
+    }
+    int bucket = partition.layout().findBucket(replica.getTabletId());
+    return bucket >= 0 && partition.layout().getTablet(bucket).findReplica(replica.getReplicaId()).isPresent();
+  }
+
+  /** Starts a request to a node, stamped with the cluster id and this image's epoch (O1). */
+  public Request.Builder newRequest(long nodeId) {
+    return Request.newBuilder()
+        .setClusterId(cluster.getClusterId())
+        .setNodeId(nodeId)
+        .setEpoch(epoch());
+  }
+}

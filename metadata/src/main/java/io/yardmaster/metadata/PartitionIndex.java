@@ -1,0 +1,119 @@
+package io.yardmaster.metadata;
+
+import com.google.common.base.Suppliers;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The partitions of one table that are not dropped, by key and by name. Immutable. */
+public final class PartitionIndex {
+  /** One partition. Its versions and layout are at {@link MetadataImage#getPartition}. */
+  public record Entry(long id, PartitionDefinition definition) {
+    public String name() {
+      return definition.getName();
+    }
+  }
+
+  public static final PartitionIndex EMPTY =
+      new PartitionIndex(TreePMap.empty(), TreePMap.empty(PartitionKeys::compare));
+
+  private final PSortedMap<String, Entry> entriesByName;
+
+  /** A list partition is here under each of its keys, and any other under its lower bound. */
+  private final PSortedMap<PartitionKey, Entry> entriesByKey;
+
+  private final Supplier<List<Entry>> orderedEntries;
+
+  private PartitionIndex(
+      PSortedMap<String, Entry> entriesByName, PSortedMap<PartitionKey, Entry> entriesByKey) {
+    this.entriesByName = entriesByName;
+    this.entriesByKey = entriesByKey;
+    this.orderedEntries =
+        Suppliers.memoize(() -> entriesByKey.values().stream().distinct().toList());
+  }
+
+  /** Returns all partitions in key order, with random access. */
+  public List<Entry> getEntries() {
+    return orderedEntries.get();
+  }
+
+  public int size() {
+    return entriesByName.size();
+  }
+
+  public Optional<Entry> findByName(String name) {
+    return Optional.ofNullable(entriesByName.get(name));
+  }
+
+  /** Returns the partition for a row's key, which is empty in a table without partitioning. */
+  public Optional<Entry> findByKey(PartitionKey key) {
+    Map.Entry<PartitionKey, Entry> floor = entriesByKey.floorEntry(key);
+    if (floor == null) {
+      return Optional.empty();
+    }
+    PartitionDefinition definition = floor.getValue().definition();
+    boolean containsKey =
+        definition.getListKeysCount() > 0
+            ? PartitionKeys.compare(floor.getKey(), key) == 0
+            : PartitionKeys.isBelowUpperBound(key, definition);
+    return containsKey ? Optional.of(floor.getValue()) : Optional.empty();
+  }
+
+  /** Returns the last range partition that starts below the upper bound of {@code definition}. */
+  public Optional<Entry> findLastStartingBelow(PartitionDefinition definition) {
+    return Optional.ofNullable(
+            definition.hasUpperBound()
+                ? entriesByKey.lowerEntry(definition.getUpperBound())
+                : entriesByKey.lastEntry())
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns a partition that has a key in common with {@code definition}. */
+  public Optional<Entry> findOverlapping(PartitionDefinition definition) {
+    if (definition.getListKeysCount() > 0) {
+      return definition.getListKeysList().stream()
+          .flatMap(key -> findByKey(key).stream())
+          .findFirst();
+    }
+    return findLastStartingBelow(definition)
+        .filter(
+            entry ->
+                PartitionKeys.isBelowUpperBound(definition.getLowerBound(), entry.definition()));
+  }
+
+  /** Adds a partition whose name and keys are free. */
+  public PartitionIndex plus(Entry entry) {
+    PSortedMap<PartitionKey, Entry> byKey = entriesByKey;
+    for (PartitionKey key : getIndexKeys(entry.definition())) {
+      byKey = byKey.plus(key, entry);
+    }
+    return new PartitionIndex(entriesByName.plus(entry.name(), entry), byKey);
+  }
+
+  public PartitionIndex minus(Entry entry) {
+    return new PartitionIndex(
+        entriesByName.minus(entry.name()), entriesByKey.minusAll(getIndexKeys(entry.definition())));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PartitionIndex index && entriesByName.equals(index.entriesByName);
+  }
+
+  @Override
+  public int hashCode() {
+    return entriesByName.hashCode();
+  }
+
+  private static List<PartitionKey> getIndexKeys(PartitionDefinition definition) {
+    return definition.getListKeysCount() > 0
+        ? definition.getListKeysList()
+        : List.of(definition.getLowerBound());
+  }
+}

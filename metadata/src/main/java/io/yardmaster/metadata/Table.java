@@ -1,0 +1,81 @@
+package io.yardmaster.metadata;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Schema;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table's definition and its partitions' bounds. Versions and placement are in {@link Partition},
+ * so loads and repair leave this object unchanged.
+ */
+public record Table(
+    long id, long databaseId, String name, TableDefinition definition, PartitionIndex partitions) {
+
+  /** Returns the column with {@code columnName}, ignoring case. */
+  public Optional<ColumnDefinition> findColumn(String columnName) {
+    return definition.getColumnsList().stream()
+        .filter(column -> column.getName().equalsIgnoreCase(columnName))
+        .findFirst();
+  }
+
+  /** Returns the index in the definition of the column with {@code columnId}. */
+  public int getColumnIndex(int columnId) {
+    for (int index = 0; index < definition.getColumnsCount(); index++) {
+      if (definition.getColumns(index).getColumn().getColumnId() == columnId) {
+        return index;
+      }
+    }
+    throw new YardmasterException(
+        ErrorCode.COLUMN_NOT_FOUND, "Table '%s' has no columnId=%d".formatted(name, columnId));
+  }
+
+  /** Returns the partition, or throws {@code PARTITION_NOT_FOUND}. */
+  public PartitionIndex.Entry getPartition(String partitionName) {
+    return partitions
+        .findByName(partitionName)
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.PARTITION_NOT_FOUND,
+                    "Table '%s' has no partition '%s'".formatted(name, partitionName)));
+  }
+
+  /** Returns the named partitions once each, or all partitions if there are no names. */
+  public List<PartitionIndex.Entry> selectPartitions(List<String> partitionNames) {
+    return partitionNames.isEmpty()
+        ? partitions.getEntries()
+        : partitionNames.stream().distinct().map(this::getPartition).toList();
+  }
+
+  /** Returns the schema with which nodes create a replica (R3). */
+  public Schema toStorageSchema() {
+    Schema.Builder schema =
+        Schema.newBuilder()
+            .setKeyModel(definition.getKeyModel())
+            .setKeyColumnCount(definition.getKeyColumnCount());
+    definition.getColumnsList().forEach(column -> schema.addColumns(column.getColumn()));
+    if (definition.hasDeleteMarkerColumnId()) {
+      schema.setDeleteMarkerColumnId(definition.getDeleteMarkerColumnId());
+    }
+    if (definition.hasSequenceColumnId()) {
+      schema.setSequenceColumnId(definition.getSequenceColumnId());
+    }
+    return schema.build();
+  }
+
+  public Table withName(String newName) {
+    return new Table(id, databaseId, newName, definition, partitions);
+  }
+
+  public Table withDefinition(TableDefinition newDefinition) {
+    return new Table(id, databaseId, name, newDefinition, partitions);
+  }
+
+  public Table withPartitions(PartitionIndex newPartitions) {
+    return new Table(id, databaseId, name, definition, newPartitions);
+  }
+}

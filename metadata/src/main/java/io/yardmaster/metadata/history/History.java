@@ -1,0 +1,110 @@
+package io.yardmaster.metadata.history;
+
+import io.yardmaster.protocol.ReplicaInfo;
+import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Labels and outcomes, kept forever (S7), as of one image. The store has each transaction's
+ * decision; the image tells whether a committed one is visible yet.
+ */
+public record History(VersionedStore store, MetadataImage image) {
+  private static final byte LABEL_KEY = 'L';
+  private static final byte TRANSACTION_KEY = 'T';
+  private static final byte COMMAND_KEY = 'C';
+  private static final byte RETIRED_REPLICA_KEY = 'R';
+
+  /** Returns the state of a transaction, which is {@code UNKNOWN} before its outcome. */
+  public TransactionStatus getTransaction(long txnId) {
+    UnfinishedTransaction unfinished = image.unfinishedTransactions().get(txnId);
+    if (unfinished != null) {
+      return unfinished.getStatus();
+    }
+    return store
+        .find(createKey(TRANSACTION_KEY, txnId), TransactionStatus.parser())
+        .map(
+            status ->
+                status.getState() == TransactionState.COMMITTED
+                    ? status.toBuilder().setState(TransactionState.VISIBLE).build()
+                    : status)
+        .orElseGet(() -> TransactionStatus.newBuilder().setTxnId(txnId).build());
+  }
+
+  /** Records that a transaction has committed or aborted. */
+  public void putDecision(TransactionStatus status) {
+    store.put(createKey(TRANSACTION_KEY, status.getTxnId()), status);
+  }
+
+  public Optional<LabelStatus> findLabel(long databaseId, String label) {
+    return store.find(createLabelKey(databaseId, label), LabelStatus.parser()).map(this::addState);
+  }
+
+  public List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
+    return store
+        .scanPrefix(createLabelKey(databaseId, prefix), limit, LabelStatus.parser())
+        .map(this::addState)
+        .toList();
+  }
+
+  public void putLabel(long databaseId, LoadLabel label, long txnId) {
+    store.put(
+        createLabelKey(databaseId, label.getLabel()),
+        LabelStatus.newBuilder()
+            .setLabel(label.getLabel())
+            .setAttemptId(label.getAttemptId())
+            .setTxnId(txnId)
+            .build());
+  }
+
+  public Optional<Outcome> findCommandOutcome(ByteString requestId) {
+    return store.find(createCommandKey(requestId), Outcome.parser());
+  }
+
+  public void putCommandOutcome(ByteString requestId, Outcome outcome) {
+    store.put(createCommandKey(requestId), outcome);
+  }
+
+  /** Returns whether this journal once placed a replica and no longer does, so it may go (S10). */
+  public boolean isReplicaRetired(ReplicaInfo replica) {
+    long replicaId = replica.getReplicaId();
+    return isAdopted(replicaId)
+        ? store.find(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.parser()).isPresent()
+        : replicaId < image.nextId() && !image.isPlaced(replica);
+  }
+
+  /** Records a replica's removal. The id range suffices for all but adopted replicas. */
+  public void putRetiredReplica(long replicaId) {
+    if (isAdopted(replicaId)) {
+      store.put(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.getDefaultInstance());
+    }
+  }
+
+  private LabelStatus addState(LabelStatus label) {
+    return label.toBuilder().setState(getTransaction(label.getTxnId()).getState()).build();
+  }
+
+  private boolean isAdopted(long replicaId) {
+    return replicaId < image.cluster().getFirstId();
+  }
+
+  private static ByteString createLabelKey(long databaseId, String label) {
+    return createKey(LABEL_KEY, databaseId).concat(ByteString.copyFromUtf8(label));
+  }
+
+  private static ByteString createCommandKey(ByteString requestId) {
+    return createKey(COMMAND_KEY, 0).concat(requestId);
+  }
+
+  private static ByteString createKey(byte kind, long id) {
+    return ByteString.copyFrom(ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(id).flip());
+  }
+}

@@ -1,0 +1,180 @@
+package io.yardmaster.metadata.history;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} in RocksDB. It has no write-ahead log and starts empty: the journal
+ * restores the last checkpoint and replays the entries after it.
+ */
+public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private interface Operation<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  private final Path directory;
+  private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Options options =
+      new Options()
+          .setCreateIfMissing(true)
+          .setAvoidFlushDuringShutdown(true)
+          .setWriteBufferSize(WRITE_BUFFER_BYTES)
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /** Held exclusively to replace or close {@link #database}: a closed handle crashes the JVM. */
+  private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
+
+  private RocksDB database;
+
+  /** Opens an empty store, deleting what {@code directory} held. */
+  public RocksDbStore(Path directory) throws IOException {
+    this.directory = directory;
+    clearDirectory();
+    database = openDatabase();
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    return runOperation(() -> Optional.ofNullable(database.get(key.toByteArray())))
+        .map(ByteString::copyFrom)
+        .orElse(null);
+  }
+
+  @Override
+  public List<ByteString> scanPrefix(ByteString prefix, int limit) {
+    return runOperation(
+        () -> {
+          List<ByteString> values = new ArrayList<>();
+          try (RocksIterator iterator = database.newIterator()) {
+            iterator.seek(prefix.toByteArray());
+            while (values.size() < limit
+                && iterator.isValid()
+                && ByteString.copyFrom(iterator.key()).startsWith(prefix)) {
+              values.add(ByteString.copyFrom(iterator.value()));
+              iterator.next();
+            }
+            iterator.status();
+          }
+          return values;
+        });
+  }
+
+  @Override
+  public void putAll(Map<ByteString, ByteString> entries) {
+    runOperation(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Map.Entry<ByteString, ByteString> entry : entries.entrySet()) {
+              batch.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+            }
+            database.write(writeOptions, batch);
+          }
+          return entries;
+        });
+  }
+
+  @Override
+  public void saveCheckpoint(Path checkpointDirectory) {
+    runOperation(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(checkpointDirectory.toString());
+          }
+          return checkpointDirectory;
+        });
+  }
+
+  @Override
+  public void restoreCheckpoint(Path checkpointDirectory) throws IOException {
+    handleLock.writeLock().lock();
+    try (Stream<Path> files = Files.list(checkpointDirectory)) {
+      database.close();
+      clearDirectory();
+      for (Path file : files.toList()) {
+        Path target = directory.resolve(file.getFileName());
+        // RocksDB never modifies a table file, but appends to the others.
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(target, file);
+        } else {
+          Files.copy(file, target);
+        }
+      }
+      database = openDatabase();
+    } finally {
+      handleLock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    handleLock.writeLock().lock();
+    try (filter;
+        options;
+        writeOptions) {
+      database.close();
+    } finally {
+      handleLock.writeLock().unlock();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T runOperation(Operation<T> operation) {
+    handleLock.readLock().lock();
+    try {
+      if (!database.isOwningHandle()) {
+        throw new RocksDBException("The database is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(new IOException("Label index failed in " + directory, e));
+    } finally {
+      handleLock.readLock().unlock();
+    }
+  }
+
+  private void clearDirectory() throws IOException {
+    Files.createDirectories(directory);
+    MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private RocksDB openDatabase() throws IOException {
+    try {
+      return RocksDB.open(options, directory.toString());
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot open the label index in " + directory, e);
+    }
+  }
+}

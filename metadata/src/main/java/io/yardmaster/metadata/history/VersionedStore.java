@@ -1,0 +1,90 @@
+package io.yardmaster.metadata.history;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.yardmaster.metadata.proto.HistoryValue;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of a {@link KeyValueStore} at one journal index, with a buffer for the next entry's
+ * writes.
+ *
+ * <p>Each value carries the index that wrote it, and a view ignores later ones. So a reader always
+ * agrees with its image, and a checkpoint can be taken at any time after the snapshot's index
+ * without pausing replay.
+ */
+public final class VersionedStore {
+  private final KeyValueStore store;
+  private final long journalIndex;
+  private final Map<ByteString, ByteString> bufferedWrites = new HashMap<>();
+
+  public VersionedStore(KeyValueStore store, long journalIndex) {
+    this.store = store;
+    this.journalIndex = journalIndex;
+  }
+
+  /** Stores the buffered writes as those of the entry at {@code writeIndex}. */
+  public void flush(long writeIndex) {
+    bufferedWrites.replaceAll(
+        (key, content) ->
+            HistoryValue.newBuilder()
+                .addAllVersions(getVisibleVersions(store.get(key)))
+                .addVersions(
+                    HistoryValue.Version.newBuilder()
+                        .setJournalIndex(writeIndex)
+                        .setContent(content))
+                .build()
+                .toByteString());
+    if (!bufferedWrites.isEmpty()) {
+      store.putAll(bufferedWrites);
+      bufferedWrites.clear();
+    }
+  }
+
+  void put(ByteString key, MessageLite value) {
+    bufferedWrites.put(key, value.toByteString());
+  }
+
+  <T> Optional<T> find(ByteString key, Parser<T> parser) {
+    return Optional.ofNullable(bufferedWrites.get(key))
+        .or(() -> findVisibleContent(store.get(key)))
+        .map(content -> parse(content, parser));
+  }
+
+  /** Scans flushed values only. */
+  <T> Stream<T> scanPrefix(ByteString prefix, int limit, Parser<T> parser) {
+    return store.scanPrefix(prefix, limit).stream()
+        .flatMap(value -> findVisibleContent(value).stream())
+        .map(content -> parse(content, parser));
+  }
+
+  private Optional<ByteString> findVisibleContent(@Nullable ByteString value) {
+    List<HistoryValue.Version> versions = getVisibleVersions(value);
+    return versions.isEmpty() ? Optional.empty() : Optional.of(versions.getLast().getContent());
+  }
+
+  private List<HistoryValue.Version> getVisibleVersions(@Nullable ByteString value) {
+    if (value == null) {
+      return List.of();
+    }
+    return parse(value, HistoryValue.parser()).getVersionsList().stream()
+        .filter(version -> version.getJournalIndex() <= journalIndex)
+        .toList();
+  }
+
+  private static <T> T parse(ByteString content, Parser<T> parser) {
+    try {
+      return parser.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("The label index holds a malformed value", e);
+    }
+  }
+}

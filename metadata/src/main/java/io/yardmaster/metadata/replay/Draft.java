@@ -1,0 +1,96 @@
+package io.yardmaster.metadata.replay;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Accounts;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.pcollections.PSortedMap;
+
+/**
+ * The state while one record is applied. A record is refused by throwing {@link
+ * YardmasterException}; its draft is then discarded, so it takes effect wholly or not at all.
+ */
+final class Draft {
+  final long journalIndex;
+  final long timeMillis;
+  ClusterState cluster;
+  PSortedMap<Long, StorageNode> nodes;
+  Catalog catalog;
+  Accounts accounts;
+  PSortedMap<Long, Partition> partitions;
+  PSortedMap<Long, UnfinishedTransaction> transactions;
+  PSortedMap<String, IdBlock> idBlocks;
+
+  /** The history before this record. */
+  final History history;
+
+  private final List<Consumer<History>> historyWrites = new ArrayList<>();
+
+  Draft(History history, long journalIndex, long timeMillis) {
+    MetadataImage image = history.image();
+    this.history = history;
+    this.journalIndex = journalIndex;
+    this.timeMillis = timeMillis;
+    cluster = image.cluster();
+    nodes = image.nodes();
+    catalog = image.catalog();
+    accounts = image.accounts();
+    partitions = image.partitions();
+    transactions = image.unfinishedTransactions();
+    idBlocks = image.idBlocks();
+  }
+
+  /** Refuses the record unless {@code condition} holds. */
+  @FormatMethod
+  static void require(boolean condition, ErrorCode code, String format, Object... arguments) {
+    if (!condition) {
+      throw new YardmasterException(code, format.formatted(arguments));
+    }
+  }
+
+  /** Returns the first of {@code count} new consecutive object ids. */
+  long allocateIds(int count) {
+    long firstId = cluster.getNextId();
+    cluster = cluster.toBuilder().setNextId(firstId + count).build();
+    return firstId;
+  }
+
+  Partition getPartition(long partitionId) {
+    return toImage().getPartition(partitionId);
+  }
+
+  void putPartition(Partition partition) {
+    partitions = partitions.plus(partition.id(), partition);
+  }
+
+  void putNode(StorageNode node) {
+    nodes = nodes.plus(node.getId(), node);
+  }
+
+  /** Defers {@code write} until the record is accepted. */
+  void writeHistory(Consumer<History> write) {
+    historyWrites.add(write);
+  }
+
+  /** Accepts the record, and returns the image after it. */
+  MetadataImage accept() {
+    historyWrites.forEach(write -> write.accept(history));
+    return toImage();
+  }
+
+  MetadataImage toImage() {
+    return new MetadataImage(
+        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks);
+  }
+}

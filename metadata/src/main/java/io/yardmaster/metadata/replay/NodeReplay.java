@@ -1,0 +1,143 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+
+import com.google.common.net.HostAndPort;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.RegisterNode;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.StorageNode;
+import java.util.Optional;
+
+/** Adds, registers (S3) and drops storage nodes. */
+record NodeReplay(Draft draft) {
+  void addNodes(Command.AddNodes command) {
+    for (String address : command.getAddressesList()) {
+      require(
+          isValidAddress(address),
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid backend address '%s': expected host:port",
+          address);
+      require(
+          findNode(address).isEmpty(),
+          ErrorCode.OBJECT_EXISTS,
+          "Backend '%s' already exists",
+          address);
+      draft.putNode(
+          StorageNode.newBuilder()
+              .setId(draft.allocateIds(1))
+              .setAddress(address)
+              .setRack(command.getRack())
+              .build());
+    }
+  }
+
+  void registerNode(RegisterNode record) {
+    StorageNode node = draft.toImage().getNode(record.getNodeId());
+    if (node.getIncarnationId().equals(record.getIncarnationId())) {
+      return;
+    }
+    for (StorageNode other : draft.nodes.values()) {
+      require(
+          other.getId() == node.getId() || !other.getStoreId().equals(record.getStoreId()),
+          ErrorCode.OBJECT_EXISTS,
+          "'%s' is another address of backend '%s'",
+          node.getAddress(),
+          other.getAddress());
+    }
+    if (!node.getStoreId().isEmpty() && !node.getStoreId().equals(record.getStoreId())) {
+      // The disk was replaced. Repair creates the replicas again and clones their history.
+      demoteReplicasOn(node.getId());
+    }
+    draft.putNode(
+        node.toBuilder()
+            .setStoreId(record.getStoreId())
+            .setIncarnationId(record.getIncarnationId())
+            .setRegistrationIndex(draft.journalIndex)
+            .build());
+    draft.cluster = draft.cluster.toBuilder().setLastRegistrationIndex(draft.journalIndex).build();
+  }
+
+  void decommissionNodes(Command.DecommissionNodes command) {
+    for (String address : command.getAddressesList()) {
+      draft.putNode(getNode(address).toBuilder().setDecommissioning(!command.getCancel()).build());
+    }
+    long remainingCount =
+        draft.nodes.values().stream().filter(node -> !node.getDecommissioning()).count();
+    for (Table table : draft.catalog.tables().values()) {
+      require(
+          command.getCancel() || table.definition().getReplicationFactor() <= remainingCount,
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot remove the backends: %d would remain, but table '%s' has replication_num=%d",
+          remainingCount,
+          table.name(),
+          table.definition().getReplicationFactor());
+    }
+  }
+
+  /** Only repair can tell whether a replica is the last copy, so it removes them all first. */
+  void dropNodes(Command.DropNodes command) {
+    for (String address : command.getAddressesList()) {
+      long nodeId = getNode(address).getId();
+      require(
+          draft.partitions.values().stream()
+              .noneMatch(partition -> partition.layout().hasReplicaOn(nodeId)),
+          ErrorCode.INVALID_ARGUMENT,
+          "Backend '%s' holds replicas that may be the last copy of their data. Use ALTER SYSTEM DECOMMISSION BACKEND, which also works on a dead backend",
+          address);
+      draft.nodes = draft.nodes.minus(nodeId);
+    }
+  }
+
+  private void demoteReplicasOn(long nodeId) {
+    for (Partition partition : draft.partitions.values()) {
+      if (partition.layout().hasReplicaOn(nodeId)) {
+        draft.putPartition(
+            partition.withLayout(
+                partition
+                    .layout()
+                    .mapTablets(draft.journalIndex, tablet -> demoteReplicaOn(tablet, nodeId))));
+      }
+    }
+  }
+
+  private static Tablet demoteReplicaOn(Tablet tablet, long nodeId) {
+    return new Tablet(
+        tablet.id(),
+        tablet.replicas().stream()
+            .map(
+                replica ->
+                    replica.nodeId() == nodeId
+                        ? replica.withState(ReplicaState.CATCHING_UP)
+                        : replica)
+            .toList());
+  }
+
+  private Optional<StorageNode> findNode(String address) {
+    return draft.nodes.values().stream()
+        .filter(node -> node.getAddress().equals(address))
+        .findFirst();
+  }
+
+  private StorageNode getNode(String address) {
+    return findNode(address)
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.OBJECT_NOT_FOUND, "Unknown backend '%s'".formatted(address)));
+  }
+
+  private static boolean isValidAddress(String address) {
+    try {
+      HostAndPort hostAndPort = HostAndPort.fromString(address);
+      return hostAndPort.hasPort() && !hostAndPort.getHost().isBlank();
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+}

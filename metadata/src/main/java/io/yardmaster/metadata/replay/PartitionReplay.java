@@ -1,0 +1,157 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.Placement;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.ReplicasCreated;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates and renames partitions. To link a partition gives it its name and keys in its table. */
+record PartitionReplay(Draft draft) {
+  void addPartitions(Command.AddPartitions command, List<Placement> placements) {
+    for (int index = 0; index < command.getPartitionsCount(); index++) {
+      Table table = draft.catalog.getTable(command.getTableId());
+      PartitionDefinition definition = resolveBounds(table, command.getPartitions(index));
+      if (!command.getSkipExisting() || findConflict(table, definition).isEmpty()) {
+        createPartition(table.id(), definition, placements.get(index));
+      }
+    }
+  }
+
+  void renamePartition(Command.RenamePartition command) {
+    Partition partition = getPartition(command.getTableId(), command.getName());
+    unlinkPartition(partition);
+    linkPartition(partition, command.getNewName());
+  }
+
+  void markCreated(ReplicasCreated record) {
+    for (long partitionId : record.getPartitionIdsList()) {
+      Partition partition = draft.partitions.get(partitionId);
+      if (partition != null) {
+        draft.putPartition(partition.withReplicasCreated());
+      }
+    }
+  }
+
+  void createPartition(long tableId, PartitionDefinition definition, Placement placement) {
+    List<List<Long>> nodeIdsByBucket =
+        Lists.partition(placement.getNodeIdsList(), placement.getReplicationFactor());
+    long partitionId = draft.allocateIds(1);
+    long tabletId = draft.allocateIds(nodeIdsByBucket.size());
+    long replicaId = draft.allocateIds(placement.getNodeIdsCount());
+    List<Tablet> tablets = new ArrayList<>();
+    for (List<Long> nodeIds : nodeIdsByBucket) {
+      List<Replica> replicas = new ArrayList<>();
+      for (long nodeId : nodeIds) {
+        require(
+            draft.nodes.containsKey(nodeId),
+            ErrorCode.CONFLICT,
+            "The backend with nodeId=%d was dropped concurrently",
+            nodeId);
+        replicas.add(new Replica(replicaId++, nodeId, ReplicaState.VOTING));
+      }
+      tablets.add(new Tablet(tabletId++, replicas));
+    }
+    linkPartition(
+        new Partition(
+            partitionId,
+            tableId,
+            definition.toBuilder().setBucketCount(tablets.size()).build(),
+            new TabletLayout(draft.journalIndex, placement.getReplicationFactor(), tablets),
+            false,
+            Partition.INITIAL_VERSION,
+            Partition.INITIAL_VERSION,
+            0),
+        definition.getName());
+  }
+
+  Partition getPartition(long tableId, String name) {
+    return draft.getPartition(draft.catalog.getTable(tableId).getPartition(name).id());
+  }
+
+  void linkPartition(Partition partition, String name) {
+    Table table = draft.catalog.getTable(partition.tableId());
+    PartitionDefinition definition = partition.definition().toBuilder().setName(name).build();
+    Optional<String> conflict = findConflict(table, definition);
+    if (conflict.isPresent()) {
+      throw new YardmasterException(
+          ErrorCode.PARTITION_EXISTS,
+          "Partition '%s' of table '%s' %s".formatted(name, table.name(), conflict.get()));
+    }
+    draft.putPartition(partition.withDefinition(definition));
+    draft.catalog =
+        draft.catalog.withTable(
+            table.withPartitions(
+                table.partitions().plus(new PartitionIndex.Entry(partition.id(), definition))));
+  }
+
+  void unlinkPartition(Partition partition) {
+    Table table = draft.catalog.getTable(partition.tableId());
+    draft.catalog =
+        draft.catalog.withTable(
+            table.withPartitions(
+                table
+                    .partitions()
+                    .minus(new PartitionIndex.Entry(partition.id(), partition.definition()))));
+  }
+
+  private static Optional<String> findConflict(Table table, PartitionDefinition definition) {
+    return table
+        .partitions()
+        .findByName(definition.getName())
+        .map(_ -> "already exists")
+        .or(
+            () ->
+                table
+                    .partitions()
+                    .findOverlapping(definition)
+                    .map(other -> "overlaps partition '%s'".formatted(other.name())));
+  }
+
+  /** Checks that the definition fits the table, and derives the lower bound of VALUES LESS THAN. */
+  private static PartitionDefinition resolveBounds(Table table, PartitionDefinition definition) {
+    Partitioning.Kind kind = table.definition().getPartitioning().getKind();
+    require(
+        (kind == Partitioning.Kind.LIST) == (definition.getListKeysCount() > 0),
+        ErrorCode.INVALID_ARGUMENT,
+        "Partition '%s' does not fit the partitioning %s of table '%s'",
+        definition.getName(),
+        kind,
+        table.name());
+    if (kind != Partitioning.Kind.RANGE) {
+      return definition;
+    }
+    PartitionKey lowerBound =
+        definition.hasLowerBound()
+            ? definition.getLowerBound()
+            : table
+                .partitions()
+                .findLastStartingBelow(definition)
+                .map(previous -> previous.definition().getUpperBound())
+                .filter(bound -> PartitionKeys.isBelowUpperBound(bound, definition))
+                .orElse(PartitionKey.getDefaultInstance());
+    require(
+        PartitionKeys.isBelowUpperBound(lowerBound, definition),
+        ErrorCode.INVALID_ARGUMENT,
+        "The lower bound of partition '%s' is not below its upper bound",
+        definition.getName());
+    return definition.toBuilder().setLowerBound(lowerBound).build();
+  }
+}

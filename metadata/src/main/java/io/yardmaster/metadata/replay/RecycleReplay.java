@@ -1,0 +1,193 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.Placement;
+import io.yardmaster.metadata.proto.RecycledObject;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Drops objects into the recycle bin, recovers them, and purges them (S10). */
+record RecycleReplay(Draft draft) {
+  void dropDatabase(Command.DropDatabase command) {
+    Database database = draft.catalog.getDatabase(command.getName());
+    new CatalogReplay(draft).unlinkDatabase(database);
+    discardObject(RecycledObject.Kind.DATABASE, database.id(), command.getForce());
+  }
+
+  void dropTable(Command.DropTable command) {
+    new CatalogReplay(draft).unlinkTable(draft.catalog.getTable(command.getTableId()));
+    discardObject(RecycledObject.Kind.TABLE, command.getTableId(), command.getForce());
+  }
+
+  void dropPartitions(Command.DropPartitions command) {
+    Table table = draft.catalog.getTable(command.getTableId());
+    require(
+        table.definition().getPartitioning().getKind() != Partitioning.Kind.NONE,
+        ErrorCode.INVALID_ARGUMENT,
+        "Table '%s' is not partitioned",
+        table.name());
+    for (String name : command.getNamesList()) {
+      dropPartition(new PartitionReplay(draft).getPartition(table.id(), name), command.getForce());
+    }
+  }
+
+  void truncate(Command.Truncate command, List<Placement> placements) {
+    Table table = draft.catalog.getTable(command.getTableId());
+    List<PartitionIndex.Entry> entries = table.selectPartitions(command.getPartitionNamesList());
+    require(
+        entries.stream()
+            .map(entry -> entry.definition().getBucketCount())
+            .toList()
+            .equals(
+                placements.stream()
+                    .map(
+                        placement -> placement.getNodeIdsCount() / placement.getReplicationFactor())
+                    .toList()),
+        ErrorCode.CONFLICT,
+        "The partitions of table '%s' changed concurrently",
+        table.name());
+    for (int index = 0; index < entries.size(); index++) {
+      Partition partition = draft.getPartition(entries.get(index).id());
+      dropPartition(partition, command.getForce());
+      new PartitionReplay(draft)
+          .createPartition(table.id(), partition.definition(), placements.get(index));
+    }
+  }
+
+  void recover(Command.Recover command) {
+    Catalog catalog = draft.catalog;
+    long id =
+        catalog.recycleBin().values().stream()
+            .filter(object -> isSelected(object, command))
+            .max(Comparator.comparingLong(RecycledObject::getDropIndex))
+            .orElseThrow(
+                () ->
+                    new YardmasterException(
+                        ErrorCode.OBJECT_NOT_FOUND,
+                        "The recycle bin has no %s named '%s'"
+                            .formatted(command.getKind(), command.getName())))
+            .getId();
+    draft.catalog = catalog.withRecycleBin(catalog.recycleBin().minus(id));
+    String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
+    switch (command.getKind()) {
+      case DATABASE -> new CatalogReplay(draft).linkDatabase(getDatabase(id).withName(name));
+      case TABLE -> new CatalogReplay(draft).linkTable(getTable(id).withName(name));
+      case PARTITION, UNRECOGNIZED -> recoverPartition(draft.getPartition(id), name);
+    }
+  }
+
+  /** Does nothing if the object was recovered after the master saw it expire. */
+  void purgeExpired(RecycledObject object) {
+    if (object.equals(draft.catalog.recycleBin().get(object.getId()))) {
+      purgeObject(object.getKind(), object.getId());
+    }
+  }
+
+  /** Recycles an object that has lost its name, or with {@code force} purges it. */
+  void discardObject(RecycledObject.Kind kind, long id, boolean force) {
+    if (force) {
+      purgeObject(kind, id);
+      return;
+    }
+    RecycledObject object =
+        RecycledObject.newBuilder()
+            .setKind(kind)
+            .setId(id)
+            .setDropTimeMillis(draft.timeMillis)
+            .setDropIndex(draft.journalIndex)
+            .build();
+    draft.catalog = draft.catalog.withRecycleBin(draft.catalog.recycleBin().plus(id, object));
+  }
+
+  private void dropPartition(Partition partition, boolean force) {
+    new PartitionReplay(draft).unlinkPartition(partition);
+    discardObject(RecycledObject.Kind.PARTITION, partition.id(), force);
+  }
+
+  private void recoverPartition(Partition partition, String name) {
+    draft
+        .catalog
+        .getTable(partition.tableId())
+        .partitions()
+        .findByName(name)
+        .map(entry -> draft.getPartition(entry.id()))
+        .filter(replacement -> replacement.committedVersion() == Partition.INITIAL_VERSION)
+        .ifPresent(replacement -> dropPartition(replacement, false));
+    new PartitionReplay(draft).linkPartition(partition, name);
+  }
+
+  private boolean isSelected(RecycledObject object, Command.Recover command) {
+    long id = object.getId();
+    if (object.getKind() != command.getKind() || (command.getId() != 0 && command.getId() != id)) {
+      return false;
+    }
+    String name = command.getName();
+    return switch (object.getKind()) {
+      case DATABASE -> getDatabase(id).name().equals(name);
+      case TABLE ->
+          getTable(id).databaseId() == command.getParentId() && getTable(id).name().equals(name);
+      case PARTITION, UNRECOGNIZED -> {
+        Partition partition = draft.getPartition(id);
+        yield partition.tableId() == command.getParentId()
+            && partition.definition().getName().equals(name);
+      }
+    };
+  }
+
+  private void purgeObject(RecycledObject.Kind kind, long id) {
+    switch (kind) {
+      case DATABASE ->
+          draft.catalog.tables().values().stream()
+              .filter(table -> table.databaseId() == id)
+              .forEach(table -> purgeObject(RecycledObject.Kind.TABLE, table.id()));
+      case TABLE ->
+          listPartitionIds(getTable(id))
+              .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
+      case PARTITION, UNRECOGNIZED -> {
+        TabletLayout layout = draft.getPartition(id).layout();
+        draft.partitions = draft.partitions.minus(id);
+        draft.writeHistory(
+            history ->
+                IntStream.range(0, layout.getSlotCount())
+                    .mapToLong(layout::getReplicaId)
+                    .forEach(history::putRetiredReplica));
+      }
+    }
+    draft.catalog = draft.catalog.withoutObject(id);
+  }
+
+  /** Lists the table's partitions, including the recycled ones. */
+  private List<Long> listPartitionIds(Table table) {
+    Stream<Long> recycledIds =
+        draft.catalog.recycleBin().keySet().stream()
+            .filter(
+                id ->
+                    draft.partitions.containsKey(id)
+                        && draft.getPartition(id).tableId() == table.id());
+    return Stream.concat(
+            table.partitions().getEntries().stream().map(PartitionIndex.Entry::id), recycledIds)
+        .toList();
+  }
+
+  private Database getDatabase(long id) {
+    return requireNonNull(draft.catalog.databases().get(id));
+  }
+
+  private Table getTable(long id) {
+    return requireNonNull(draft.catalog.tables().get(id));
+  }
+}

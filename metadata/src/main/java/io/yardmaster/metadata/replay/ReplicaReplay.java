@@ -1,0 +1,140 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.stream.IntStream;
+
+/** Decides one change to a tablet's replicas (S9). */
+final class ReplicaReplay {
+  private final Draft draft;
+  private final ReplicaChange change;
+  private final Partition partition;
+  private final Tablet tablet;
+
+  ReplicaReplay(Draft draft, ReplicaChange change) {
+    this.draft = draft;
+    this.change = change;
+    partition = draft.getPartition(change.getPartitionId());
+    tablet = partition.layout().getTablet(change.getBucket());
+  }
+
+  void applyChange() {
+    Tablet changedTablet =
+        switch (change.getKindCase()) {
+          case ADD_NODE_ID -> addReplica(change.getAddNodeId());
+          case PROMOTE_REPLICA_ID -> promoteReplica(getReplica(change.getPromoteReplicaId()));
+          case DEMOTE_REPLICA_ID ->
+              tablet.withReplica(
+                  getReplica(change.getDemoteReplicaId()).withState(ReplicaState.CATCHING_UP));
+          case QUARANTINE_REPLICA_ID ->
+              tablet.withReplica(
+                  getReplica(change.getQuarantineReplicaId()).withState(ReplicaState.QUARANTINED));
+          case REMOVE_REPLICA_ID -> removeReplica(getReplica(change.getRemoveReplicaId()));
+          case KIND_NOT_SET -> tablet;
+        };
+    draft.putPartition(partition.withLayout(replaceTablet(changedTablet)));
+  }
+
+  private Tablet addReplica(long nodeId) {
+    require(
+        draft.nodes.containsKey(nodeId) && !tablet.hasReplicaOn(nodeId),
+        ErrorCode.CONFLICT,
+        "nodeId=%d is unknown or already holds tabletId=%d",
+        nodeId,
+        tablet.id());
+    require(
+        tablet.replicas().stream()
+            .noneMatch(replica -> replica.state() == ReplicaState.CATCHING_UP),
+        ErrorCode.CONFLICT,
+        "tabletId=%d already has a replica that is catching up",
+        tablet.id());
+    return tablet.withReplica(new Replica(draft.allocateIds(1), nodeId, ReplicaState.CATCHING_UP));
+  }
+
+  private Tablet promoteReplica(Replica replica) {
+    require(
+        replica.state() == ReplicaState.CATCHING_UP
+            && getObservedVersion(replica.id(), replica.nodeId()) >= partition.visibleVersion(),
+        ErrorCode.CONFLICT,
+        "replicaId=%d has not caught up with visibleVersion=%d",
+        replica.id(),
+        partition.visibleVersion());
+    return tablet.withReplica(replica.withState(ReplicaState.VOTING));
+  }
+
+  private Tablet removeReplica(Replica replica) {
+    Tablet remainingTablet = tablet.withoutReplica(replica.id());
+    TabletLayout remaining = replaceTablet(remainingTablet);
+    int bucket = change.getBucket();
+    long completeCount =
+        IntStream.range(remaining.getFirstSlot(bucket), remaining.getEndSlot(bucket))
+            .filter(slot -> remaining.isVoting(slot) && isComplete(remaining, slot))
+            .count();
+    // A replica that does not vote is in no majority. It may go as long as a full copy stays, which
+    // lets a tablet with two corrupt replicas recover on three nodes.
+    int requiredCount = replica.isVoting() ? remaining.getMajority(bucket) : 1;
+    require(
+        completeCount >= requiredCount,
+        ErrorCode.CONFLICT,
+        "Cannot remove replicaId=%d: %d other replicas of tabletId=%d are complete, expected %d",
+        replica.id(),
+        completeCount,
+        tablet.id(),
+        requiredCount);
+    draft.writeHistory(history -> history.putRetiredReplica(replica.id()));
+    return remainingTablet;
+  }
+
+  /** Returns whether a replica holds every visible version and every unfinished transaction. */
+  private boolean isComplete(TabletLayout layout, int slot) {
+    long version = getObservedVersion(layout.getReplicaId(slot), layout.getNodeId(slot));
+    for (UnfinishedTransaction transaction : draft.transactions.values()) {
+      for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
+        boolean isPublished =
+            transaction.getStatus().getState() == TransactionState.COMMITTED
+                && version >= write.getVersion();
+        if (write.getPartitionId() == partition.id()
+            && !isPublished
+            && !new StagedEvidence(transaction.getStaged(), draft.nodes).isStaged(layout, slot)) {
+          return false;
+        }
+      }
+    }
+    return version >= partition.visibleVersion();
+  }
+
+  /** Returns 0 if the replica was not observed, or if its node has restarted since (S3). */
+  private long getObservedVersion(long replicaId, long nodeId) {
+    return draft.toImage().getNode(nodeId).getRegistrationIndex() <= change.getEvidenceIndex()
+        ? change.getContiguousVersionsOrDefault(replicaId, 0)
+        : 0;
+  }
+
+  private Replica getReplica(long replicaId) {
+    return tablet
+        .findReplica(replicaId)
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.CONFLICT,
+                    "tabletId=%d has no replicaId=%d".formatted(tablet.id(), replicaId)));
+  }
+
+  private TabletLayout replaceTablet(Tablet changedTablet) {
+    return partition
+        .layout()
+        .mapTablets(draft.journalIndex, other -> other.id() == tablet.id() ? changedTablet : other);
+  }
+}

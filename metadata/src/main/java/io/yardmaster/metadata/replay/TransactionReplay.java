@@ -1,0 +1,261 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.CommitPrecommitted;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.StagedReplicas;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.Visible;
+import io.yardmaster.protocol.PartitionVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decides commits (S4), aborts (S5) and visibility (S6). */
+record TransactionReplay(Draft draft) {
+  private record Refusal(AbortCause cause, String reason) {}
+
+  Outcome commit(Commit commit) {
+    TransactionStatus previous = draft.history.getTransaction(commit.getTxnId());
+    if (previous.getState() != TransactionState.UNKNOWN) {
+      // A retry after a lost reply needs the labels too.
+      return toOutcome(
+          previous,
+          previous.getAbortCause() == AbortCause.LABEL_TAKEN
+              ? findTakenLabels(previous.getDatabaseId(), commit)
+              : List.of());
+    }
+    long databaseId =
+        draft.catalog.findTable(commit.getTableId()).map(Table::databaseId).orElse(0L);
+    TransactionStatus status =
+        previous.toBuilder()
+            .setDatabaseId(databaseId)
+            .setTableId(commit.getTableId())
+            .addAllPartitions(commit.getPartitionsList())
+            .setFirstLabel(commit.getLabelsCount() == 0 ? "" : commit.getLabels(0).getLabel())
+            .build();
+    List<LabelStatus> takenLabels = findTakenLabels(databaseId, commit);
+    Optional<Refusal> refusal = findRefusal(commit, takenLabels);
+    if (refusal.isPresent()) {
+      return toOutcome(markAborted(status, refusal.get()), takenLabels);
+    }
+    draft.writeHistory(
+        history ->
+            commit
+                .getLabelsList()
+                .forEach(label -> history.putLabel(databaseId, label, commit.getTxnId())));
+    return toOutcome(
+        commit.getPrecommitTimeoutMillis() > 0
+            ? markPrecommitted(status, commit)
+            : markCommitted(status, commit.getStaged()),
+        List.of());
+  }
+
+  Outcome commitPrecommitted(CommitPrecommitted record) {
+    TransactionStatus status = draft.history.getTransaction(record.getTxnId());
+    if (status.getState() == TransactionState.PRECOMMITTED) {
+      status =
+          markCommitted(
+              status, requireNonNull(draft.transactions.get(record.getTxnId())).getStaged());
+    }
+    return toOutcome(status, List.of());
+  }
+
+  Outcome abort(Abort abort) {
+    TransactionStatus status = draft.history.getTransaction(abort.getTxnId());
+    boolean canStillCommit =
+        status.getState() == TransactionState.PRECOMMITTED
+            || (status.getState() == TransactionState.UNKNOWN
+                && draft.toImage().isIdBlockOpen(abort.getTxnId()));
+    if (canStillCommit) {
+      status = markAborted(status, new Refusal(AbortCause.REQUESTED, abort.getReason()));
+    }
+    return toOutcome(status, List.of());
+  }
+
+  void markVisible(Visible record) {
+    long txnId = record.getTxnId();
+    UnfinishedTransaction transaction =
+        draft.transactions.getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance());
+    require(
+        transaction.getStatus().getState() == TransactionState.COMMITTED,
+        ErrorCode.INVALID_TRANSACTION_STATE,
+        "txnId=%d does not await visibility",
+        txnId);
+    require(
+        draft.cluster.getLastRegistrationIndex() <= record.getEvidenceIndex(),
+        ErrorCode.CONFLICT,
+        "A node registered after the evidence for txnId=%d",
+        txnId);
+    for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
+      Partition partition = draft.partitions.get(write.getPartitionId());
+      if (partition != null) {
+        require(
+            partition.visibleVersion() + 1 == write.getVersion(),
+            ErrorCode.CONFLICT,
+            "txnId=%d has version=%d, but visibleVersion=%d",
+            txnId,
+            write.getVersion(),
+            partition.visibleVersion());
+        require(
+            partition.layout().getJournalIndex() <= record.getEvidenceIndex(),
+            ErrorCode.CONFLICT,
+            "The replicas of partitionId=%d changed after the evidence for txnId=%d",
+            partition.id(),
+            txnId);
+        draft.putPartition(partition.withNextVersionVisible(write.getRowCount()));
+      }
+    }
+    draft.transactions = draft.transactions.minus(txnId);
+  }
+
+  private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
+    return commit.getLabelsList().stream()
+        .flatMap(label -> draft.history.findLabel(databaseId, label.getLabel()).stream())
+        .filter(label -> label.getState() != TransactionState.ABORTED)
+        .toList();
+  }
+
+  private Optional<Refusal> findRefusal(Commit commit, List<LabelStatus> takenLabels) {
+    if (!takenLabels.isEmpty()) {
+      return refuse(AbortCause.LABEL_TAKEN, "label=%s is taken", takenLabels.getFirst().getLabel());
+    }
+    if (hasDuplicates(commit.getLabelsList(), LoadLabel::getLabel)
+        || hasDuplicates(commit.getPartitionsList(), PartitionWrite::getPartitionId)) {
+      return refuse(AbortCause.REQUESTED, "the commit lists a label or a partition twice");
+    }
+    if (!draft.toImage().isIdBlockOpen(commit.getTxnId())) {
+      return refuse(
+          AbortCause.ID_BLOCK_CLOSED, "the id block of txnId=%d is closed", commit.getTxnId());
+    }
+    if (draft.catalog.findTable(commit.getTableId()).isEmpty()) {
+      return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
+    }
+    return findReadConflict(commit).or(() -> findUnwritablePartition(commit));
+  }
+
+  private Optional<Refusal> findReadConflict(Commit commit) {
+    for (PartitionVersion read : commit.getReadVersionsList()) {
+      Partition partition = findLivePartition(read.getPartitionId());
+      if (partition == null || partition.committedVersion() != read.getVersion()) {
+        return refuse(
+            AbortCause.READ_CONFLICT,
+            "partitionId=%d changed after version=%d was read",
+            read.getPartitionId(),
+            read.getVersion());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Refusal> findUnwritablePartition(Commit commit) {
+    StagedEvidence evidence = new StagedEvidence(commit.getStaged(), draft.nodes);
+    for (PartitionWrite write : commit.getPartitionsList()) {
+      Partition partition = findLivePartition(write.getPartitionId());
+      if (partition == null || partition.tableId() != commit.getTableId()) {
+        return refuse(
+            AbortCause.TARGET_DROPPED,
+            "partitionId=%d was dropped or truncated",
+            write.getPartitionId());
+      }
+      TabletLayout layout = partition.layout();
+      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+        if (!layout.hasMajority(bucket, slot -> evidence.isStaged(layout, slot))) {
+          return refuse(
+              AbortCause.NO_REPLICA_MAJORITY,
+              "fewer than %d voting replicas of tabletId=%d have staged the rows",
+              layout.getMajority(bucket),
+              layout.getTabletId(bucket));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private @Nullable Partition findLivePartition(long partitionId) {
+    return draft.catalog.recycleBin().containsKey(partitionId)
+        ? null
+        : draft.partitions.get(partitionId);
+  }
+
+  private TransactionStatus markPrecommitted(TransactionStatus previous, Commit commit) {
+    TransactionStatus status = changeState(previous, TransactionState.PRECOMMITTED).build();
+    putUnfinished(
+        UnfinishedTransaction.newBuilder()
+            .setStatus(status)
+            .setStaged(commit.getStaged())
+            .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis()));
+    return status;
+  }
+
+  private TransactionStatus markCommitted(TransactionStatus previous, StagedReplicas staged) {
+    TransactionStatus.Builder builder =
+        changeState(previous, TransactionState.COMMITTED).clearPartitions();
+    for (PartitionWrite write : previous.getPartitionsList()) {
+      Partition partition = draft.partitions.get(write.getPartitionId());
+      // A partition can be purged between the two phases.
+      if (partition != null) {
+        Partition committed = partition.withNextVersionCommitted();
+        draft.putPartition(committed);
+        builder.addPartitions(write.toBuilder().setVersion(committed.committedVersion()));
+      }
+    }
+    TransactionStatus status = builder.build();
+    putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
+    draft.writeHistory(history -> history.putDecision(status));
+    return status;
+  }
+
+  private TransactionStatus markAborted(TransactionStatus previous, Refusal refusal) {
+    TransactionStatus status =
+        changeState(previous, TransactionState.ABORTED)
+            .setAbortCause(refusal.cause())
+            .setAbortReason(refusal.reason())
+            .build();
+    draft.transactions = draft.transactions.minus(status.getTxnId());
+    draft.writeHistory(history -> history.putDecision(status));
+    return status;
+  }
+
+  private TransactionStatus.Builder changeState(TransactionStatus status, TransactionState state) {
+    return status.toBuilder()
+        .setState(state)
+        .setTimeMillis(draft.timeMillis)
+        .setJournalIndex(draft.journalIndex);
+  }
+
+  private void putUnfinished(UnfinishedTransaction.Builder transaction) {
+    draft.transactions =
+        draft.transactions.plus(transaction.getStatus().getTxnId(), transaction.build());
+  }
+
+  private static <T> boolean hasDuplicates(List<T> items, Function<T, Object> getKey) {
+    return items.size() > 1 && items.stream().map(getKey).distinct().count() < items.size();
+  }
+
+  @FormatMethod
+  private static Optional<Refusal> refuse(AbortCause cause, String format, Object... arguments) {
+    return Optional.of(new Refusal(cause, format.formatted(arguments)));
+  }
+
+  private static Outcome toOutcome(TransactionStatus status, List<LabelStatus> takenLabels) {
+    return Outcome.newBuilder().setTransaction(status).addAllTakenLabels(takenLabels).build();
+  }
+}

@@ -1,0 +1,144 @@
+package io.yardmaster.metadata.snapshot;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Accounts;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.ImageEntry;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.metadata.replay.JournalReplay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.pcollections.PSortedMap;
+
+/** Builds an image from the entries of {@link ImageEncoder}, in their order. */
+public final class ImageDecoder {
+  private long journalIndex;
+  private ClusterState cluster;
+  private PSortedMap<Long, StorageNode> nodes;
+  private Catalog catalog;
+  private Accounts accounts;
+  private PSortedMap<Long, Partition> partitions;
+  private PSortedMap<Long, UnfinishedTransaction> transactions;
+  private PSortedMap<String, IdBlock> idBlocks;
+
+  /** Starts from the contents of {@code base}. */
+  public ImageDecoder(MetadataImage base) {
+    journalIndex = base.journalIndex();
+    cluster = base.cluster();
+    nodes = base.nodes();
+    catalog = base.catalog();
+    accounts = base.accounts();
+    partitions = base.partitions();
+    transactions = base.unfinishedTransactions();
+    idBlocks = base.idBlocks();
+  }
+
+  public void addEntry(ImageEntry entry) {
+    switch (entry.getKindCase()) {
+      case HEADER -> {
+        JournalReplay.checkFormatVersion(entry.getHeader().getFormatVersion());
+        journalIndex = entry.getHeader().getJournalIndex();
+        cluster = entry.getHeader().getCluster();
+      }
+      case NODE -> nodes = nodes.plus(entry.getNode().getId(), entry.getNode());
+      case ACCOUNT -> accounts = accounts.withAccount(entry.getAccount());
+      case DATABASE -> addDatabase(entry.getDatabase());
+      case TABLE -> addTable(entry.getTable());
+      case RECYCLED_OBJECT ->
+          catalog =
+              catalog.withRecycleBin(
+                  catalog
+                      .recycleBin()
+                      .plus(entry.getRecycledObject().getId(), entry.getRecycledObject()));
+      case TRANSACTION ->
+          transactions =
+              transactions.plus(
+                  entry.getTransaction().getStatus().getTxnId(), entry.getTransaction());
+      case ID_BLOCK ->
+          idBlocks = idBlocks.plus(entry.getIdBlock().getCoordinatorAddress(), entry.getIdBlock());
+      case KIND_NOT_SET ->
+          throw new YardmasterException(ErrorCode.CORRUPT_DATA, "An image entry has no kind");
+    }
+  }
+
+  public MetadataImage toImage() {
+    return new MetadataImage(
+        journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks);
+  }
+
+  private void addDatabase(ImageEntry.DatabaseEntry entry) {
+    Database database = new Database(entry.getId(), entry.getName());
+    for (ViewDefinition view : entry.getViewsList()) {
+      database = database.withViews(database.views().plus(view.getName(), view));
+    }
+    catalog = catalog.withDatabase(database);
+    if (!entry.getRecycled()) {
+      catalog = catalog.withDatabaseIds(catalog.databaseIds().plus(database.name(), database.id()));
+    }
+  }
+
+  private void addTable(ImageEntry.TableEntry entry) {
+    PartitionIndex index = PartitionIndex.EMPTY;
+    for (ImageEntry.PartitionEntry partition : entry.getPartitionsList()) {
+      partitions = partitions.plus(partition.getId(), decodePartition(entry, partition));
+      if (!partition.getRecycled()) {
+        index = index.plus(new PartitionIndex.Entry(partition.getId(), partition.getDefinition()));
+      }
+    }
+    Table table =
+        new Table(
+            entry.getId(), entry.getDatabaseId(), entry.getName(), entry.getDefinition(), index);
+    catalog = catalog.withTable(table);
+    if (!entry.getRecycled()) {
+      Database database = catalog.getDatabaseOf(table);
+      catalog =
+          catalog.withDatabase(
+              database.withTableIds(database.tableIds().plus(table.name(), table.id())));
+    }
+  }
+
+  private static Partition decodePartition(
+      ImageEntry.TableEntry table, ImageEntry.PartitionEntry entry) {
+    List<Tablet> tablets = new ArrayList<>();
+    int firstSlot = 0;
+    for (int bucket = 0; bucket < entry.getTabletIdsCount(); bucket++) {
+      int endSlot = firstSlot + entry.getReplicaCounts(bucket);
+      tablets.add(
+          new Tablet(
+              entry.getTabletIds(bucket),
+              IntStream.range(firstSlot, endSlot)
+                  .mapToObj(
+                      slot ->
+                          new Replica(
+                              entry.getReplicaIds(slot),
+                              entry.getNodeIds(slot),
+                              entry.getReplicaStates(slot)))
+                  .toList()));
+      firstSlot = endSlot;
+    }
+    return new Partition(
+        entry.getId(),
+        table.getId(),
+        entry.getDefinition(),
+        new TabletLayout(
+            entry.getLayoutIndex(), table.getDefinition().getReplicationFactor(), tablets),
+        entry.getCreated(),
+        entry.getCommittedVersion(),
+        entry.getVisibleVersion(),
+        entry.getRowCount());
+  }
+}

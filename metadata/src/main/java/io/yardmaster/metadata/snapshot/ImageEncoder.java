@@ -1,0 +1,101 @@
+package io.yardmaster.metadata.snapshot;
+
+import com.google.common.collect.Streams;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.ImageEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Turns an image into entries, one table at a time so that the copy stays small. */
+public final class ImageEncoder {
+  private ImageEncoder() {}
+
+  /** Returns the entries lazily, parents before children. */
+  public static Stream<ImageEntry> encodeImage(MetadataImage image) {
+    Catalog catalog = image.catalog();
+    Map<Long, List<Partition>> partitionsByTable =
+        image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
+    ImageEntry.Header.Builder header =
+        ImageEntry.Header.newBuilder()
+            .setFormatVersion(JournalReplay.FORMAT_VERSION)
+            .setJournalIndex(image.journalIndex())
+            .setCluster(image.cluster());
+    return Streams.concat(
+            Stream.of(ImageEntry.newBuilder().setHeader(header)),
+            image.nodes().values().stream().map(node -> ImageEntry.newBuilder().setNode(node)),
+            Stream.concat(
+                    image.accounts().roles().values().stream(),
+                    image.accounts().users().values().stream())
+                .map(account -> ImageEntry.newBuilder().setAccount(account)),
+            catalog.databases().values().stream()
+                .map(database -> encodeDatabase(catalog, database)),
+            catalog.tables().values().stream()
+                .map(
+                    table ->
+                        encodeTable(
+                            catalog, table, partitionsByTable.getOrDefault(table.id(), List.of()))),
+            catalog.recycleBin().values().stream()
+                .map(object -> ImageEntry.newBuilder().setRecycledObject(object)),
+            image.unfinishedTransactions().values().stream()
+                .map(transaction -> ImageEntry.newBuilder().setTransaction(transaction)),
+            image.idBlocks().values().stream()
+                .map(block -> ImageEntry.newBuilder().setIdBlock(block)))
+        .map(ImageEntry.Builder::build);
+  }
+
+  private static ImageEntry.Builder encodeDatabase(Catalog catalog, Database database) {
+    return ImageEntry.newBuilder()
+        .setDatabase(
+            ImageEntry.DatabaseEntry.newBuilder()
+                .setId(database.id())
+                .setName(database.name())
+                .addAllViews(database.views().values())
+                .setRecycled(catalog.recycleBin().containsKey(database.id())));
+  }
+
+  private static ImageEntry.Builder encodeTable(
+      Catalog catalog, Table table, List<Partition> partitions) {
+    ImageEntry.TableEntry.Builder entry =
+        ImageEntry.TableEntry.newBuilder()
+            .setId(table.id())
+            .setDatabaseId(table.databaseId())
+            .setName(table.name())
+            .setDefinition(table.definition())
+            .setRecycled(catalog.recycleBin().containsKey(table.id()));
+    partitions.forEach(partition -> entry.addPartitions(encodePartition(catalog, partition)));
+    return ImageEntry.newBuilder().setTable(entry);
+  }
+
+  private static ImageEntry.PartitionEntry.Builder encodePartition(
+      Catalog catalog, Partition partition) {
+    ImageEntry.PartitionEntry.Builder entry =
+        ImageEntry.PartitionEntry.newBuilder()
+            .setId(partition.id())
+            .setDefinition(partition.definition())
+            .setCreated(partition.created())
+            .setCommittedVersion(partition.committedVersion())
+            .setVisibleVersion(partition.visibleVersion())
+            .setRowCount(partition.rowCount())
+            .setLayoutIndex(partition.layout().getJournalIndex())
+            .setRecycled(catalog.recycleBin().containsKey(partition.id()));
+    for (Tablet tablet : partition.layout().getTablets()) {
+      entry.addTabletIds(tablet.id()).addReplicaCounts(tablet.replicas().size());
+      for (Replica replica : tablet.replicas()) {
+        entry
+            .addReplicaIds(replica.id())
+            .addNodeIds(replica.nodeId())
+            .addReplicaStates(replica.state());
+      }
+    }
+    return entry;
+  }
+}
