@@ -1,0 +1,18 @@
+package io.yardmaster.rpc;
+
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls storage nodes. Thread-safe, and never blocks. */
+public interface StorageClient {
+  /**
+   * Sends {@code request} once, without retries. Calls that one thread makes on one address and
+   * lane are sent in order.
+   *
+   * @return the node's reply, whatever its status; or an {@link RpcException} if none arrived. The
+   *     future may complete on an I/O thread, so dependent actions must be short and never block.
+   */
+  CompletableFuture<Reply> call(String address, Lane lane, Request request, Duration timeout);
+}

@@ -1,0 +1,108 @@
+package io.yardmaster.rpc.netty;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.EncodedReport;
+import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcException;
+import io.yardmaster.rpc.RpcException.Reason;
+import io.yardmaster.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Dispatches local and remote requests to their handlers. Thread-safe. */
+final class HandlerRegistry implements PeerServer {
+  private static final Logger logger = LoggerFactory.getLogger(HandlerRegistry.class);
+
+  private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private volatile ReportHandler reportHandler = _ -> Status.BUSY;
+
+  private record Registration<Q extends MessageLite, R extends MessageLite>(
+      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    CompletableFuture<R> handleEncodedRequest(ByteBuffer request) throws IOException {
+      return handleRequest(method.requestParser().parseFrom(request));
+    }
+
+    /** Fails only with a {@link YardmasterException} or a {@code REMOTE_FAILURE}. */
+    CompletableFuture<R> handleRequest(Q request) {
+      CompletableFuture<R> result = new CompletableFuture<>();
+      CompletableFuture.completedFuture(request)
+          .thenCompose(handler::handleRequest)
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  result.complete(reply);
+                } else {
+                  result.completeExceptionally(convertFailure(requireNonNull(failure.getCause())));
+                }
+              });
+      return result;
+    }
+
+    private RuntimeException convertFailure(Throwable failure) {
+      if (failure instanceof YardmasterException exception) {
+        return exception;
+      }
+      // The reason of a handler's own failed call says nothing about the call that it serves.
+      if (!(failure instanceof RpcException)) {
+        logger.warn("Handler of method={} failed", method.name(), failure);
+      }
+      return new RpcException(
+          Reason.REMOTE_FAILURE,
+          "Handler of method=%s failed: %s".formatted(method.name(), failure));
+    }
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void register(
+      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    checkState(
+        registrations.putIfAbsent(method.name(), new Registration<>(method, handler)) == null,
+        "method=%s already has a handler",
+        method.name());
+  }
+
+  @Override
+  public void registerReportHandler(ReportHandler handler) {
+    reportHandler = handler;
+  }
+
+  Status acceptReport(EncodedReport report) {
+    return reportHandler.acceptReport(report);
+  }
+
+  CompletableFuture<? extends MessageLite> handleRemoteRequest(
+      String methodName, ByteBuffer request) throws IOException {
+    Registration<?, ?> registration = registrations.get(methodName);
+    if (registration == null) {
+      return HandlerRegistry.<MessageLite>refuseUnknownMethod(methodName);
+    }
+    return registration.handleEncodedRequest(request);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> handleLocalRequest(
+      RpcMethod<Q, R> method, Q request) {
+    @SuppressWarnings("unchecked") // A method's name determines its types.
+    Registration<Q, R> registration = (Registration<Q, R>) registrations.get(method.name());
+    return registration == null
+        ? refuseUnknownMethod(method.name())
+        : registration.handleRequest(request);
+  }
+
+  private static <R> CompletableFuture<R> refuseUnknownMethod(String methodName) {
+    return CompletableFuture.failedFuture(
+        new RpcException(
+            Reason.REMOTE_FAILURE,
+            "The coordinator has no handler for method=%s; it may still be starting"
+                .formatted(methodName)));
+  }
+}

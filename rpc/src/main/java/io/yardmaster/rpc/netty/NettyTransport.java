@@ -1,0 +1,231 @@
+package io.yardmaster.rpc.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Setting;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.protocol.Frame;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcException;
+import io.yardmaster.rpc.RpcException.Reason;
+import io.yardmaster.rpc.RpcMethod;
+import io.yardmaster.rpc.RpcSettings;
+import io.yardmaster.rpc.StorageClient;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * A coordinator's RPC port and all its outgoing connections. Raft and node heartbeats each have an
+ * I/O thread of their own, so that no amount of loads and queries queues in front of them.
+ */
+public final class NettyTransport implements StorageClient, PeerClient, PeerServer, AutoCloseable {
+  /** For lanes with small messages, which no receiver ever pushes back on. */
+  private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** For lanes on which a busy receiver may stop reading for a while (N3). */
+  private static final Duration LONG_DELIVERY_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final EventLoopGroup raftEventLoops = Sockets.createEventLoops("rpc-raft", 1);
+  private final EventLoopGroup heartbeatEventLoops = Sockets.createEventLoops("rpc-heartbeat", 1);
+  private final EventLoopGroup sharedEventLoops;
+  private final Map<Lane, LaneClient<Frame>> storageLanes = new EnumMap<>(Lane.class);
+  private final Map<PeerLane, LaneClient<PeerFrame>> peerLanes = new EnumMap<>(PeerLane.class);
+  private final Credentials credentials;
+  private final long maxQueuedBytes;
+  private final String ownAddress;
+
+  private NettyTransport(
+      Settings settings,
+      InetSocketAddress bindAddress,
+      Credentials credentials,
+      MeterRegistry registry) {
+    this.credentials = credentials;
+    maxQueuedBytes = settings.get(RpcSettings.RPC_MAX_QUEUED_BYTES);
+    sharedEventLoops = Sockets.createEventLoops("rpc-io", getThreadCount(settings));
+    for (Lane lane : Lane.values()) {
+      storageLanes.put(
+          lane, new LaneClient<>(lane, registry, address -> createStorageQueue(address, lane)));
+    }
+    for (PeerLane lane : PeerLane.values()) {
+      peerLanes.put(
+          lane, new LaneClient<>(lane, registry, address -> createPeerQueue(address, lane)));
+    }
+    String host = HostAndPort.fromString(settings.get(CoordinatorSettings.RPC_ADDRESS)).getHost();
+    ownAddress = HostAndPort.fromParts(host, bindPort(bindAddress)).toString();
+  }
+
+  /** Listens on {@code rpc_address}; port 0 selects a free port. */
+  public static NettyTransport start(Settings settings, MeterRegistry registry) {
+    InetSocketAddress advertisedAddress = resolveSetting(settings, CoordinatorSettings.RPC_ADDRESS);
+    if (advertisedAddress.getAddress().isAnyLocalAddress()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "rpc_address=%s must be reachable by others; put a wildcard in rpc_listen_address"
+              .formatted(settings.get(CoordinatorSettings.RPC_ADDRESS)));
+    }
+    InetSocketAddress bindAddress =
+        settings.get(RpcSettings.RPC_LISTEN_ADDRESS).isEmpty()
+            ? advertisedAddress
+            : resolveSetting(settings, RpcSettings.RPC_LISTEN_ADDRESS);
+    Credentials credentials =
+        new Credentials(settings, bindAddress.getAddress().isLoopbackAddress());
+    return new NettyTransport(settings, bindAddress, credentials, registry);
+  }
+
+  /** Returns {@code rpc_address} with the port that was bound. */
+  public String getAddress() {
+    return ownAddress;
+  }
+
+  @Override
+  public CompletableFuture<Reply> call(
+      String address, Lane lane, Request request, Duration timeout) {
+    return requireNonNull(storageLanes.get(lane))
+        .submitCall(address, new StorageProtocol.StorageCall(request), timeout);
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (address.equals(ownAddress)) {
+      return callLocalHandler(method, request, timeout);
+    }
+    return requireNonNull(peerLanes.get(method.lane()))
+        .submitCall(address, new PeerProtocol.PeerCall<>(method, request), timeout);
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> void register(
+      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    handlers.register(method, handler);
+  }
+
+  @Override
+  public void registerReportHandler(ReportHandler handler) {
+    handlers.registerReportHandler(handler);
+  }
+
+  /** Closes the port and all connections, and fails their unanswered calls. */
+  @Override
+  public void close() {
+    for (EventLoopGroup loops : List.of(sharedEventLoops, heartbeatEventLoops, raftEventLoops)) {
+      loops
+          .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .awaitUninterruptibly();
+    }
+    storageLanes.values().forEach(LaneClient::failRemainingCalls);
+    peerLanes.values().forEach(LaneClient::failRemainingCalls);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocalHandler(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    handlers
+        .handleLocalRequest(method, request)
+        .orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
+        .whenComplete(
+            (reply, failure) -> {
+              switch (failure) {
+                case null -> result.complete(reply);
+                case TimeoutException _ ->
+                    result.completeExceptionally(
+                        new RpcException(
+                            Reason.TIMEOUT,
+                            "Local call of method=%s got no reply in %d ms"
+                                .formatted(method.name(), timeout.toMillis())));
+                default -> result.completeExceptionally(failure);
+              }
+            });
+    return result;
+  }
+
+  private CallQueue<Frame> createStorageQueue(String address, Lane lane) {
+    boolean heartbeat = lane == Lane.HEARTBEAT;
+    return new CallQueue<>(
+        address,
+        new StorageProtocol(credentials),
+        (heartbeat ? heartbeatEventLoops : sharedEventLoops).next(),
+        heartbeat ? SHORT_DELIVERY_TIMEOUT : LONG_DELIVERY_TIMEOUT,
+        maxQueuedBytes);
+  }
+
+  private CallQueue<PeerFrame> createPeerQueue(String address, PeerLane lane) {
+    return new CallQueue<>(
+        address,
+        new PeerProtocol(credentials, lane),
+        (lane.isRaftLane() ? raftEventLoops : sharedEventLoops).next(),
+        lane == PeerLane.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT,
+        maxQueuedBytes);
+  }
+
+  private int bindPort(InetSocketAddress bindAddress) {
+    ChannelFuture binding =
+        Sockets.createServerBootstrap(sharedEventLoops)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new ServerHandshakeHandler(
+                                credentials, handlers, raftEventLoops, maxQueuedBytes));
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot listen on the RPC address %s:%d: %s"
+              .formatted(
+                  bindAddress.getHostString(), bindAddress.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  private static InetSocketAddress resolveSetting(Settings settings, Setting<String> setting) {
+    try {
+      return Sockets.resolveAddress(settings.get(setting));
+    } catch (UnknownHostException | IllegalArgumentException | IllegalStateException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "Cannot resolve %s=%s as host:port".formatted(setting.name(), settings.get(setting)),
+          e);
+    }
+  }
+
+  private static int getThreadCount(Settings settings) {
+    int threadCount = settings.get(RpcSettings.RPC_THREAD_COUNT);
+    return threadCount > 0
+        ? threadCount
+        : Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+  }
+}

@@ -1,0 +1,99 @@
+package io.yardmaster.rpc.netty;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+
+/** Socket and framing setup, on Linux's epoll where it is available and on JDK NIO elsewhere. */
+final class Sockets {
+
+  private static final String FRAME_DECODER_NAME = "frameDecoder";
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 30;
+
+  private Sockets() {}
+
+  static EventLoopGroup createEventLoops(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  static ServerBootstrap createServerBootstrap(EventLoopGroup eventLoops) {
+    return new ServerBootstrap()
+        .group(eventLoops)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  /**
+   * Returns a bootstrap whose connections close once sent data stays unacknowledged for {@code
+   * deliveryTimeout}. Otherwise TCP's exponential backoff would keep a connection silent long after
+   * a network partition has healed.
+   */
+  static Bootstrap createClientBootstrap(EventLoop eventLoop, Duration deliveryTimeout) {
+    Bootstrap bootstrap = new Bootstrap().group(eventLoop).option(ChannelOption.SO_KEEPALIVE, true);
+    if (!Epoll.isAvailable()) {
+      return bootstrap.channel(NioSocketChannel.class);
+    }
+    return bootstrap
+        .channel(EpollSocketChannel.class)
+        .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS)
+        .option(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
+        .option(EpollChannelOption.TCP_USER_TIMEOUT, Math.toIntExact(deliveryTimeout.toMillis()));
+  }
+
+  /** Resolves {@code host:port}, which may block on DNS. */
+  static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
+    HostAndPort hostAndPort = HostAndPort.fromString(address);
+    return new InetSocketAddress(
+        InetAddress.getAllByName(hostAndPort.getHost())[0], hostAndPort.getPort());
+  }
+
+  /** Adds the frame decoder to {@code pipeline}, or changes its limit. */
+  static void setMaxFrameBytes(ChannelPipeline pipeline, int maxFrameBytes) {
+    ChannelHandler decoder =
+        new LengthFieldBasedFrameDecoder(
+            Integer.BYTES + maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES);
+    if (pipeline.get(FRAME_DECODER_NAME) == null) {
+      pipeline.addFirst(FRAME_DECODER_NAME, decoder);
+    } else {
+      pipeline.replace(FRAME_DECODER_NAME, FRAME_DECODER_NAME, decoder);
+    }
+  }
+
+  /** Returns a buffer that holds the length prefix and has room for exactly {@code bodyBytes}. */
+  static ByteBuf allocateFrame(ByteBufAllocator allocator, int bodyBytes) {
+    return allocator.ioBuffer(Integer.BYTES + bodyBytes).writeInt(bodyBytes);
+  }
+
+  /** Sends {@code frame}. A failure reaches the pipeline's {@code exceptionCaught}. */
+  static void sendFrame(Channel channel, ByteBuf frame) {
+    channel.writeAndFlush(frame, channel.voidPromise());
+  }
+}
