@@ -1,0 +1,41 @@
+package io.yardmaster.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * The state that the journal's entries build. It starts empty at each process start; the journal
+ * then loads the latest snapshot and applies the committed entries after it. All methods run on the
+ * journal's apply thread.
+ *
+ * @param <R> the outcome of applying one entry
+ */
+public interface JournalStateMachine<R> {
+  /** The state at one journal index. */
+  @FunctionalInterface
+  interface Snapshot {
+    /**
+     * Writes the state as files under the empty {@code directory}; subdirectories and hard links
+     * are allowed. Called exactly once, off the apply thread, while later entries are applied. The
+     * journal checksums and fsyncs the files afterwards.
+     */
+    void writeTo(Path directory) throws IOException;
+  }
+
+  /**
+   * Applies a committed entry. Must be deterministic and must not throw. Indexes increase, with
+   * gaps where the journal has entries of its own.
+   */
+  R apply(long index, long term, ByteBuffer entry);
+
+  /** Captures the state after the last applied entry. Must be quick: it delays the next entry. */
+  Snapshot captureSnapshot() throws IOException;
+
+  /**
+   * Replaces the whole state with a snapshot, at start or when this member lags behind the leader's
+   * truncated log. The files have passed their checksums. They must not be modified, and are
+   * deleted later, so copy or hard-link those that stay in use.
+   */
+  void loadSnapshot(Path directory) throws IOException;
+}

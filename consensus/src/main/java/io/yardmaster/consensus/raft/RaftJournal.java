@@ -1,0 +1,320 @@
+package io.yardmaster.consensus.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.JournalStatus.State;
+import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.MemberRole;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.proto.MemberState;
+import io.yardmaster.consensus.recovery.MemberStateClient;
+import io.yardmaster.consensus.recovery.VoterRecovery;
+import io.yardmaster.consensus.storage.DiskInspection;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.WatermarkFile;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerServer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link MetadataJournal} of one coordinator. Its supervisor thread inspects the disk, waits
+ * for recovery (S11), starts Raft, and then does the periodic work.
+ */
+public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(50);
+
+  private final JournalContext context;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Closeable directoryLock;
+  private final WatermarkFile watermarkFile;
+  private final LeadershipTracker leadership;
+  private final ThreadEventLoop barrierLoop = new ThreadEventLoop("journal-read-barrier");
+  private final ReadBarrier readBarrier;
+  private final Timer appendTimer;
+  private final Timer readIndexTimer;
+  private final Thread supervisor =
+      Thread.ofPlatform().name("journal-supervisor").daemon().unstarted(this::superviseMember);
+  private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
+  private volatile boolean closed;
+  private volatile @Nullable VoterRecovery recovery;
+  private volatile @Nullable DurableState state;
+  private volatile @Nullable RunningJournal running;
+
+  private RaftJournal(
+      JournalContext context, MeterRegistry registry, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this.context = context;
+    this.fatalErrorHandler = fatalErrorHandler;
+    Settings settings = context.settings();
+    directoryLock = context.directory().acquireLock();
+    watermarkFile =
+        new WatermarkFile(
+            settings.get(ConsensusSettings.WATERMARK_DIRECTORY), context.ownAddress());
+    leadership = new LeadershipTracker(context.ownAddress());
+    appendTimer = registry.timer("yardmaster.journal.append");
+    readIndexTimer = registry.timer("yardmaster.journal.read.index");
+    readBarrier =
+        new ReadBarrier(
+            this::startReadIndex,
+            barrierLoop,
+            settings.get(ConsensusSettings.READ_BARRIER_TIMEOUT));
+    leadership.addListener(readBarrier);
+  }
+
+  /**
+   * Locks the data directory and starts the member in the background.
+   *
+   * @param fatalErrorHandler called at most once, when the member cannot continue. It should end
+   *     the process, and must not close the journal on the calling thread. A restart repairs
+   *     damage.
+   */
+  public static <R> RaftJournal<R> start(
+      Settings settings,
+      JournalStateMachine<R> stateMachine,
+      PeerClient client,
+      PeerServer server,
+      MeterRegistry registry,
+      Consumer<Throwable> fatalErrorHandler) {
+    Path dataDirectory = settings.get(CoordinatorSettings.DATA_DIRECTORY);
+    JournalContext context =
+        new JournalContext(
+            settings,
+            settings.get(CoordinatorSettings.RPC_ADDRESS),
+            JournalDirectory.inDataDirectory(dataDirectory),
+            stateMachine,
+            client,
+            server);
+    RaftJournal<R> journal;
+    try {
+      journal = new RaftJournal<>(context, registry, fatalErrorHandler);
+    } catch (IOException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "Cannot open data_directory=%s: %s".formatted(dataDirectory, e),
+          e);
+    }
+    registry.gauge("yardmaster.journal.term", journal, it -> it.getStatus().term());
+    registry.gauge(
+        "yardmaster.journal.applied.index", journal, it -> it.getStatus().appliedIndex());
+    for (State state : State.values()) {
+      registry.gauge(
+          "yardmaster.journal.state",
+          Tags.of("state", state.name().toLowerCase(Locale.ROOT)),
+          journal,
+          it -> it.getStatus().state() == state ? 1 : 0);
+    }
+    journal.supervisor.start();
+    return journal;
+  }
+
+  @Override
+  public CompletableFuture<R> append(long expectedTerm, byte[] entry) {
+    checkArgument(entry.length > 0, "entry is empty");
+    return recordLatency(
+        appendTimer,
+        () -> callRunningJournal(journal -> journal.getMember().appendEntry(expectedTerm, entry)));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return readBarrier.awaitBarrier();
+  }
+
+  @Override
+  public Optional<Leader> getLeader() {
+    return leadership.getLeader();
+  }
+
+  @Override
+  public void addListener(LeadershipListener listener) {
+    leadership.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(Optional<String> targetAddress) {
+    return callRunningJournal(
+        journal -> journal.getMembershipManager().transferLeadership(targetAddress));
+  }
+
+  @Override
+  public Membership getMembership() {
+    DurableState currentState = state;
+    return currentState == null
+        ? new Membership(List.of(), List.of())
+        : currentState.getLatestPeerSets().toMembership();
+  }
+
+  @Override
+  public CompletableFuture<Void> addMember(String address, MemberRole role) {
+    return callRunningJournal(journal -> journal.getMembershipManager().addMember(address, role));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMember(String address) {
+    return callRunningJournal(journal -> journal.getMembershipManager().removeMember(address));
+  }
+
+  @Override
+  public JournalStatus getStatus() {
+    Throwable error = fatalError.get();
+    if (error != null) {
+      return createStatus(State.FAILED, YardmasterException.from(error).getMessage());
+    }
+    VoterRecovery currentRecovery = recovery;
+    if (currentRecovery == null || running == null) {
+      String waitReason = currentRecovery == null ? "" : currentRecovery.getWaitReason();
+      return createStatus(
+          State.RECOVERING, waitReason.isEmpty() ? "Reading the journal." : waitReason);
+    }
+    Membership membership = getMembership();
+    boolean voter = membership.voters().contains(context.ownAddress());
+    if (requireNonNull(state).isRecovering()) {
+      String waitReason = currentRecovery.getWaitReason();
+      return createStatus(
+          State.RECOVERING,
+          waitReason.isEmpty()
+              ? "Waiting for the master's journal entries. A new voter gets them once it has been added."
+              : waitReason);
+    }
+    if (getLeader().isEmpty()) {
+      return createStatus(
+          State.NO_LEADER,
+          "No master is known. One needs a majority of the voters %s, and must list this coordinator."
+              .formatted(membership.voters()));
+    }
+    if (leadership.isLeading()) {
+      return createStatus(State.LEADER, "");
+    }
+    return createStatus(voter ? State.FOLLOWER : State.OBSERVER, "");
+  }
+
+  /** Stops the member. The state machine gets no call after this returns. */
+  @Override
+  public void close() {
+    closed = true;
+    supervisor.interrupt();
+    Uninterruptibles.joinUninterruptibly(supervisor);
+    RunningJournal journal = running;
+    if (journal != null) {
+      journal.close();
+    }
+    readBarrier.close();
+    barrierLoop.close();
+    try (directoryLock) {
+      watermarkFile.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void superviseMember() {
+    try {
+      DiskInspection disk = DiskInspection.inspectDisk(context.directory(), watermarkFile);
+      VoterRecovery voterRecovery =
+          new VoterRecovery(
+              context.settings(),
+              context.directory(),
+              disk,
+              new MemberStateClient(context.client()));
+      state = disk.state();
+      recovery = voterRecovery;
+      context
+          .server()
+          .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(disk.state()));
+      voterRecovery.prepareStart();
+      RunningJournal journal =
+          new RunningJournal(context, disk.state(), leadership, this::reportFatalError);
+      running = journal;
+      leadership.enableAppends();
+      while (!closed && fatalError.get() == null) {
+        journal.runMaintenance(voterRecovery.getKnownAddresses());
+        if (!disk.state().isRecovering()) {
+          voterRecovery.clearRecoveryState();
+        } else if (getLeader().isEmpty()) {
+          voterRecovery.refreshLogFloor();
+        }
+        Thread.sleep(MAINTENANCE_INTERVAL);
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      reportFatalError(e);
+    }
+  }
+
+  private CompletableFuture<MemberState> describeMember(DurableState durableState) {
+    RunningJournal journal = running;
+    return journal == null
+        ? CompletableFuture.completedFuture(durableState.describeMember(0))
+        : CompletableFuture.supplyAsync(journal::describeMember, Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Void> startReadIndex() {
+    return recordLatency(
+        readIndexTimer, () -> callRunningJournal(journal -> journal.getMember().startReadIndex()));
+  }
+
+  private <T> CompletableFuture<T> callRunningJournal(
+      Function<RunningJournal, CompletableFuture<T>> call) {
+    if (closed) {
+      return CompletableFuture.failedFuture(
+          new YardmasterException(ErrorCode.NOT_MASTER, "The journal is closed"));
+    }
+    RunningJournal journal = running;
+    return journal == null
+        ? CompletableFuture.failedFuture(
+            new YardmasterException(ErrorCode.NOT_MASTER, getStatus().detail()))
+        : call.apply(journal);
+  }
+
+  private JournalStatus createStatus(State memberState, String detail) {
+    DurableState currentState = state;
+    RunningJournal journal = running;
+    return new JournalStatus(
+        memberState,
+        currentState == null ? 0 : currentState.getMember().getTerm(),
+        journal == null ? 0 : journal.getAppliedIndex(),
+        detail);
+  }
+
+  private void reportFatalError(Throwable error) {
+    if (!closed && fatalError.compareAndSet(null, error)) {
+      fatalErrorHandler.accept(error);
+    }
+  }
+
+  private static <T> CompletableFuture<T> recordLatency(
+      Timer timer, Supplier<CompletableFuture<T>> call) {
+    Timer.Sample sample = Timer.start();
+    CompletableFuture<T> result = call.get();
+    result.thenRun(() -> sample.stop(timer));
+    return result;
+  }
+}

@@ -1,0 +1,167 @@
+package io.yardmaster.consensus.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.proto.RaftReply;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.LogPositions;
+import io.yardmaster.rpc.PeerServer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes other members' requests to the node, without the library's request processors and their
+ * reply queue.
+ *
+ * <p>Entries, heartbeats and reads run on the Raft I/O thread. That keeps entries in order and
+ * saves a thread switch; they wait only for the node's lock, which all work of that thread needs
+ * anyway. Requests that wait for the disk get a virtual thread.
+ */
+final class RaftRequestHandler {
+  private final NodeImpl node;
+  private final DurableState state;
+  private final ElectionTimer electionTimer;
+
+  /** Returns the response, or null if it will be sent through {@code closure}. */
+  @FunctionalInterface
+  private interface NodeMethod<Q> {
+    @Nullable Message handleRequest(Q request, RpcRequestClosure closure);
+  }
+
+  RaftRequestHandler(NodeImpl node, DurableState state, ElectionTimer electionTimer) {
+    this.node = node;
+    this.state = state;
+    this.electionTimer = electionTimer;
+  }
+
+  void registerMethods(PeerServer server) {
+    Executor ioThread = Runnable::run;
+    Executor virtualThread = Thread::startVirtualThread;
+    register(server, RaftMethod.APPEND_ENTRIES, ioThread, this::handleAppendEntries);
+    register(server, RaftMethod.HEARTBEAT, ioThread, this::handleAppendEntries);
+    register(server, RaftMethod.READ_INDEX, ioThread, this::handleReadIndex);
+    register(server, RaftMethod.REQUEST_VOTE, virtualThread, (request, _) -> handleVote(request));
+    register(server, RaftMethod.TIMEOUT_NOW, virtualThread, this::handleTimeoutNow);
+    register(server, RaftMethod.INSTALL_SNAPSHOT, virtualThread, this::handleInstallSnapshot);
+    register(server, RaftMethod.GET_FILE, virtualThread, FileService.getInstance()::handleGetFile);
+  }
+
+  private <Q extends Message> void register(
+      PeerServer server, RaftMethod<Q> method, Executor executor, NodeMethod<Q> nodeMethod) {
+    server.register(
+        method.rpcMethod(),
+        request -> {
+          ReplyClosure closure = new ReplyClosure();
+          executor.execute(
+              () -> {
+                try {
+                  Message response = nodeMethod.handleRequest(request, closure);
+                  if (response != null) {
+                    closure.sendResponse(response);
+                  }
+                } catch (RuntimeException e) {
+                  closure.reply.completeExceptionally(e);
+                }
+              });
+          return closure.reply;
+        });
+  }
+
+  private @Nullable Message handleAppendEntries(
+      AppendEntriesRequest request, RpcRequestClosure closure) {
+    checkAddressee(request.getPeerId());
+    electionTimer.recordLeaderMessage();
+    return node.handleAppendEntriesRequest(request, closure);
+  }
+
+  private @Nullable Message handleReadIndex(ReadIndexRequest request, RpcRequestClosure closure) {
+    checkAddressee(request.getPeerId());
+    if (!node.isLeader(false)) {
+      // The library would forward the request, and the caller would take this member for the
+      // leader.
+      throw new YardmasterException(ErrorCode.NOT_MASTER, node.getServerId() + " does not lead");
+    }
+    node.handleReadIndexRequest(
+        request,
+        new RpcResponseClosureAdapter<>() {
+          @Override
+          public void run(Status status) {
+            if (status.isOk()) {
+              closure.sendResponse(getResponse());
+            } else {
+              closure.run(status);
+            }
+          }
+        });
+    return null;
+  }
+
+  private Message handleVote(RequestVoteRequest request) {
+    checkAddressee(request.getPeerId());
+    if (state.isBehindFloor(LogPositions.of(request.getLastLogTerm(), request.getLastLogIndex()))) {
+      return RequestVoteResponse.newBuilder()
+          .setTerm(state.getMember().getTerm())
+          .setGranted(false)
+          .build();
+    }
+    return request.getPreVote()
+        ? node.handlePreVoteRequest(request)
+        : node.handleRequestVoteRequest(request);
+  }
+
+  private @Nullable Message handleTimeoutNow(TimeoutNowRequest request, RpcRequestClosure closure) {
+    checkAddressee(request.getPeerId());
+    if (state.isRecovering()) {
+      throw new YardmasterException(ErrorCode.UNAVAILABLE, node.getServerId() + " is recovering");
+    }
+    return node.handleTimeoutNowRequest(request, closure);
+  }
+
+  private @Nullable Message handleInstallSnapshot(
+      InstallSnapshotRequest request, RpcRequestClosure closure) {
+    checkAddressee(request.getPeerId());
+    return node.handleInstallSnapshot(request, closure);
+  }
+
+  /** A member that has taken a new peer id must not answer for the old one. */
+  private void checkAddressee(String peerId) {
+    if (!peerId.equals(node.getServerId().toString())) {
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE,
+          "peerId=%s has been replaced by %s".formatted(peerId, node.getServerId()));
+    }
+  }
+
+  private final class ReplyClosure extends RpcRequestClosure {
+    private final long requestTerm = state.getMember().getTerm();
+    private final CompletableFuture<RaftReply> reply = new CompletableFuture<>();
+
+    ReplyClosure() {
+      super(null);
+    }
+
+    @Override
+    public void sendResponse(Message response) {
+      reply.complete(
+          RaftReply.newBuilder()
+              .setResponse(response.toByteString())
+              .setError(response instanceof ErrorResponse)
+              .setStableTerm(requestTerm == state.getMember().getTerm() ? requestTerm : 0)
+              .build());
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.yardmaster.consensus.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.proto.RaftReply;
+import io.yardmaster.consensus.recovery.MemberStateClient;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.rpc.PeerClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends the library's requests through a {@link PeerClient}. Thread-safe, and never blocks. */
+final class RaftRequestSender {
+  /** A late answer to a heartbeat or a vote is still useful, and TCP makes resending pointless. */
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
+
+  private final PeerClient client;
+  private final NodeImpl node;
+  private final DurableState state;
+  private final SnapshotManager snapshots;
+
+  RaftRequestSender(
+      PeerClient client, NodeImpl node, DurableState state, SnapshotManager snapshots) {
+    this.client = client;
+    this.node = node;
+    this.state = state;
+    this.snapshots = snapshots;
+  }
+
+  void sendRequest(String address, Message message, Duration timeout, InvokeCallback callback) {
+    Invocation invocation =
+        new Invocation(address, Comparators.max(timeout, MIN_TIMEOUT), callback);
+    switch (message) {
+      case AppendEntriesRequest request -> {
+        // A probe has no entries either, but has empty data, and must stay in order.
+        boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+        invocation.send(heartbeat ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
+      }
+      case RequestVoteRequest _ when state.isRecovering() ->
+          invocation.fail(
+              new YardmasterException(
+                  ErrorCode.UNAVAILABLE, "A recovering member is no candidate"));
+      case RequestVoteRequest request -> invocation.send(RaftMethod.REQUEST_VOTE, request);
+      case TimeoutNowRequest request -> invocation.send(RaftMethod.TIMEOUT_NOW, request);
+      case ReadIndexRequest request -> invocation.send(RaftMethod.READ_INDEX, request);
+      case GetFileRequest request -> invocation.send(RaftMethod.GET_FILE, request);
+      case InstallSnapshotRequest request -> sendIntactSnapshot(invocation, request);
+      default -> throw new IllegalArgumentException("Unexpected request " + message.getClass());
+    }
+  }
+
+  /** Verifies the snapshot first, so that damage on the leader's disk does not stop a follower. */
+  private void sendIntactSnapshot(Invocation invocation, InstallSnapshotRequest request) {
+    // The library retries a dead follower at every heartbeat, which must not read the snapshot.
+    new MemberStateClient(client)
+        .fetchState(invocation.address)
+        .thenAcceptAsync(
+            follower -> {
+              checkState(
+                  follower.getPeerId().equals(request.getPeerId()),
+                  "peerId=%s is not running",
+                  request.getPeerId());
+              snapshots.verifySnapshot(request.getMeta().getLastIncludedIndex());
+              invocation.send(RaftMethod.INSTALL_SNAPSHOT, request);
+            },
+            Thread::startVirtualThread)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                invocation.fail(failure);
+              }
+            });
+  }
+
+  /**
+   * Tells the local node that the read index is committed, by the heartbeat that the leader would
+   * send next. Without it, a read on an observer or on the slower follower waits for that
+   * heartbeat. The node accepts it only if its entry at the index is of the leader's term, and so
+   * the leader's.
+   */
+  private void commitReadIndex(ReadIndexRequest request, long readIndex, long leaderTerm) {
+    if (leaderTerm > 0
+        && node.getLastCommittedIndex() < readIndex
+        && readIndex <= node.getLastLogIndex()) {
+      node.handleAppendEntriesRequest(
+          AppendEntriesRequest.newBuilder()
+              .setGroupId(request.getGroupId())
+              .setServerId(request.getPeerId())
+              .setPeerId(request.getServerId())
+              .setTerm(leaderTerm)
+              .setPrevLogTerm(leaderTerm)
+              .setPrevLogIndex(readIndex)
+              .setCommittedIndex(readIndex)
+              .build(),
+          null);
+    }
+  }
+
+  /** One call. The callback runs on its own executor, because the library sends under its locks. */
+  private final class Invocation {
+    private final String address;
+    private final Duration timeout;
+    private final InvokeCallback callback;
+
+    Invocation(String address, Duration timeout, InvokeCallback callback) {
+      this.address = address;
+      this.timeout = timeout;
+      this.callback = callback;
+    }
+
+    <Q extends Message> void send(RaftMethod<Q> method, Q request) {
+      client
+          .call(address, method.rpcMethod(), request, timeout)
+          .whenCompleteAsync(
+              (reply, failure) -> {
+                if (failure == null) {
+                  handleReply(method, request, reply);
+                } else {
+                  callback.complete(null, failure);
+                }
+              },
+              callback.executor());
+    }
+
+    void fail(Throwable failure) {
+      CompletableFuture.failedFuture(failure)
+          .whenCompleteAsync(callback::complete, callback.executor());
+    }
+
+    private void handleReply(RaftMethod<?> method, Message request, RaftReply reply) {
+      Message response;
+      try {
+        response = method.decodeResponse(reply);
+        if (request instanceof ReadIndexRequest read
+            && response instanceof ReadIndexResponse result
+            && result.getSuccess()) {
+          commitReadIndex(read, result.getIndex(), reply.getStableTerm());
+        }
+      } catch (InvalidProtocolBufferException | RuntimeException e) {
+        callback.complete(null, e);
+        return;
+      }
+      callback.complete(response, null);
+    }
+  }
+}

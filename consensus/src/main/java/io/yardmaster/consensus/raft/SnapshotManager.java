@@ -1,0 +1,170 @@
+package io.yardmaster.consensus.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.SnapshotFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to take a snapshot, and saves, verifies and loads them. After each snapshot the
+ * library truncates the log up to the previous one. Thread-safe.
+ */
+final class SnapshotManager {
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotManager.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  private final JournalStateMachine<?> stateMachine;
+  private final RaftMember member;
+  private final JournalDirectory directory;
+  private final DurableState state;
+  private final int maxEntryCount;
+  private final long maxEntryBytes;
+  private final AtomicLong appliedBytes = new AtomicLong();
+  private volatile long damagedSnapshotIndex = -1;
+  private volatile @Nullable SnapshotMeta savedMeta;
+  private volatile CompletableFuture<Void> runningSnapshot =
+      CompletableFuture.completedFuture(null);
+
+  SnapshotManager(
+      Settings settings,
+      JournalStateMachine<?> stateMachine,
+      RaftMember member,
+      JournalDirectory directory,
+      DurableState state) {
+    this.stateMachine = stateMachine;
+    this.member = member;
+    this.directory = directory;
+    this.state = state;
+    maxEntryCount = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_COUNT);
+    maxEntryBytes = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_BYTES);
+  }
+
+  void addAppliedBytes(int entryBytes) {
+    appliedBytes.addAndGet(entryBytes);
+  }
+
+  /** Call it periodically, from one thread. */
+  void startSnapshotIfDue(long appliedIndex) {
+    if (runningSnapshot.isDone() && isSnapshotDue(appliedIndex)) {
+      runningSnapshot =
+          RaftMember.startOperation(member.node()::snapshot)
+              .thenRun(this::recordSavedSnapshot)
+              .exceptionallyCompose(
+                  failure -> {
+                    savedMeta = null;
+                    logger.warn(
+                        "Cannot save a snapshot: {}",
+                        YardmasterException.from(failure).getMessage());
+                    return CompletableFuture.runAsync(
+                        () -> {},
+                        CompletableFuture.delayedExecutor(
+                            RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+                  });
+    }
+  }
+
+  private boolean isSnapshotDue(long appliedIndex) {
+    long snapshotIndex = state.getSnapshotIndex();
+    // After a power loss, only a snapshot shows that a removed voter need not be waited for.
+    return appliedIndex > snapshotIndex
+        && (appliedIndex - snapshotIndex >= maxEntryCount
+            || appliedBytes.get() >= maxEntryBytes
+            || snapshotIndex == damagedSnapshotIndex
+            || state.haveVotersChangedSinceSnapshot(appliedIndex));
+  }
+
+  /** Captures the state on the apply thread, which must be the caller, and writes it on another. */
+  void saveSnapshot(SnapshotWriter writer, Closure done) {
+    try {
+      JournalStateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
+      appliedBytes.set(0);
+      Thread.ofPlatform()
+          .name("journal-snapshot")
+          .daemon()
+          .start(() -> done.run(writeSnapshot(snapshot, writer)));
+    } catch (IOException | RuntimeException e) {
+      done.run(convertSaveFailure(e));
+    }
+  }
+
+  private Status writeSnapshot(JournalStateMachine.Snapshot snapshot, SnapshotWriter writer) {
+    try {
+      SnapshotFiles files = new SnapshotFiles(Path.of(writer.getPath()));
+      snapshot.writeTo(files.createStateDirectory());
+      files
+          .sealFiles(writer.getCurrentMeta(), getFiles(state.getSnapshotIndex()))
+          .forEach(writer::addFile);
+      savedMeta = writer.getCurrentMeta();
+      return Status.OK();
+    } catch (IOException | RuntimeException e) {
+      return convertSaveFailure(e);
+    }
+  }
+
+  /** Not {@code EIO}, which would stop the member: the log still has everything. */
+  private static Status convertSaveFailure(Exception failure) {
+    return new Status(RaftError.EINTERNAL, "%s", failure);
+  }
+
+  private void recordSavedSnapshot() {
+    SnapshotMeta meta = savedMeta;
+    try {
+      if (meta != null) {
+        state.addSnapshot(meta);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Loads the snapshot on the disk at start, or later one that was copied from the leader. */
+  void loadSnapshot(SnapshotReader reader) throws IOException {
+    SnapshotFiles files = new SnapshotFiles(Path.of(reader.getPath()));
+    if (member.node().getNodeState() == State.STATE_UNINITIALIZED) {
+      stateMachine.loadSnapshot(files.createStateDirectory()); // DiskInspection has verified it.
+      return;
+    }
+    // The library does not close the reader of a copied snapshot, and so would never delete it.
+    try (reader) {
+      state.addSnapshot(files.verifyFiles());
+      stateMachine.loadSnapshot(files.createStateDirectory());
+      appliedBytes.set(0);
+    }
+  }
+
+  /** Reads the whole snapshot. If it is damaged, throws and has it replaced with a new one. */
+  void verifySnapshot(long index) {
+    try {
+      getFiles(index).verifyFiles();
+    } catch (IOException e) {
+      logger.error("Replacing the snapshot at index={}: {}", index, e.getMessage());
+      damagedSnapshotIndex = index;
+      member.appendEmptyEntry();
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private SnapshotFiles getFiles(long index) {
+    return new SnapshotFiles(directory.snapshotDirectory(index));
+  }
+}

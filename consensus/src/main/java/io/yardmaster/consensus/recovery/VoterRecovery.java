@@ -1,0 +1,204 @@
+package io.yardmaster.consensus.recovery;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Settings;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.MemberRole;
+import io.yardmaster.consensus.proto.LogPosition;
+import io.yardmaster.consensus.proto.MemberRecord;
+import io.yardmaster.consensus.storage.DiskInspection;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.LogPositions;
+import io.yardmaster.consensus.storage.MemberRecords;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides on what terms a member may take part in Raft after a start (S11).
+ *
+ * <ol>
+ *   <li>A disk that holds its watermark starts as in plain Raft.
+ *   <li>Otherwise the member surveys all voters. It adopts their highest term with its vote already
+ *       spent, and their highest log position as its floor.
+ *   <li>If a voter stays silent while the others have a leader, the member takes a new peer id,
+ *       which has no past to forget, and asks the leader to replace the old one.
+ * </ol>
+ *
+ * <p>Methods block, and run on one thread, except {@link #getWaitReason}.
+ */
+public final class VoterRecovery {
+  private static final Logger logger = LoggerFactory.getLogger(VoterRecovery.class);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+  private static final String OVERRIDE_ADVICE =
+      "'yardmaster force-recovery --config FILE' continues with the disks that answer, and can lose acknowledged loads.";
+
+  private final String ownAddress;
+  private final List<String> configuredPeers;
+  private final boolean observer;
+  private final Duration replacementDelay;
+  private final JournalDirectory directory;
+  private final DiskInspection disk;
+  private final DurableState state;
+  private final MemberStateClient client;
+  private Set<String> surveyedVoters = Set.of();
+  private volatile String waitReason = "";
+
+  public VoterRecovery(
+      Settings settings,
+      JournalDirectory directory,
+      DiskInspection disk,
+      MemberStateClient client) {
+    this.ownAddress = settings.get(CoordinatorSettings.RPC_ADDRESS);
+    this.configuredPeers = settings.get(ConsensusSettings.PEERS);
+    this.observer = settings.get(ConsensusSettings.OBSERVER);
+    this.replacementDelay = settings.get(ConsensusSettings.VOTER_REPLACEMENT_DELAY);
+    this.directory = directory;
+    this.disk = disk;
+    this.state = disk.state();
+    this.client = client;
+  }
+
+  /** Returns once the member record and the log floor are such that Raft may start. */
+  public void prepareStart() throws IOException, InterruptedException {
+    if (disk.current()) {
+      state.setLogFloor(LogPositions.START);
+      return;
+    }
+    Stopwatch leaderDuration = Stopwatch.createStarted();
+    while (true) {
+      Survey survey = surveyVoters();
+      if (canTrustSurvey(survey)) {
+        adoptFloor(survey);
+        break;
+      }
+      boolean voter = survey.getVoterAddresses().contains(ownAddress);
+      if (!survey.hasLeader()) {
+        leaderDuration.reset().start();
+      } else if (!voter || leaderDuration.elapsed().compareTo(replacementDelay) >= 0) {
+        adoptNewPeerId(voter);
+        break;
+      }
+      Thread.sleep(SURVEY_INTERVAL);
+    }
+    waitReason = "";
+    if (!disk.damagedPaths().isEmpty()) {
+      logger.warn("Moved the damaged files to {}", directory.quarantinePaths(disk.damagedPaths()));
+    }
+  }
+
+  /**
+   * Replaces the log floor, even with a lower one. Call it while the member is behind and has no
+   * leader: the floor may be an uncommitted entry that has since been truncated everywhere.
+   */
+  public void refreshLogFloor() throws IOException, InterruptedException {
+    Survey survey = surveyVoters();
+    if (canTrustSurvey(survey)) {
+      state.setLogFloor(survey.getLogFloor());
+    }
+  }
+
+  /** Clears what only a recovering member needs. Call it while the member is not recovering. */
+  public void clearRecoveryState() throws IOException {
+    waitReason = "";
+    if (Files.exists(directory.overrideFile())) {
+      Files.delete(directory.overrideFile());
+      logger.info("Removed the force-recovery order, because this coordinator is not recovering");
+    }
+    if (state.getMember().getDataLost()) {
+      state.updateMember(MemberRecord.Builder::clearDataLost);
+    }
+  }
+
+  /** Returns what the member waits for and what an operator can do, or an empty string. */
+  public String getWaitReason() {
+    return waitReason;
+  }
+
+  /** Returns the configured peers and the voters that the last survey found. */
+  public Set<String> getKnownAddresses() {
+    return Sets.union(Set.copyOf(configuredPeers), surveyedVoters);
+  }
+
+  private Survey surveyVoters() throws InterruptedException {
+    Survey survey = client.surveyVoters(ownAddress, configuredPeers);
+    surveyedVoters = survey.getVoterAddresses();
+    String reason = survey.isConclusive() ? "" : describeWait(survey);
+    if (!reason.isEmpty() && !reason.equals(waitReason)) {
+      logger.warn(reason);
+    }
+    waitReason = reason;
+    return survey;
+  }
+
+  private boolean canTrustSurvey(Survey survey) {
+    return survey.isConclusive()
+        || (!survey.getVoterAddresses().isEmpty() && Files.exists(directory.overrideFile()));
+  }
+
+  private void adoptFloor(Survey survey) throws IOException {
+    Optional<Integer> voterPeerIndex = survey.findOwnPeerIndex();
+    int peerIndex = voterPeerIndex.orElse(state.getMember().getPeerIndex());
+    boolean newObserver =
+        observer && voterPeerIndex.isEmpty() && Files.notExists(directory.memberFile());
+    LogPosition floor = survey.getLogFloor();
+    logger.info(
+        "Starting at term={} with a log floor of term={}, index={}",
+        survey.getFloorTerm(),
+        floor.getTerm(),
+        floor.getIndex());
+    updateIdentity(
+        floor,
+        member -> {
+          member
+              .setPeerIndex(peerIndex)
+              .setTerm(Math.max(member.getTerm(), survey.getFloorTerm()))
+              .setVotedFor(MemberRecords.toPeerId(ownAddress, peerIndex).toString());
+          if (newObserver) {
+            member.setRequestedRole(MemberRole.OBSERVER.name());
+          }
+        });
+  }
+
+  private void adoptNewPeerId(boolean voter) throws IOException {
+    logger.warn("Not all voters answer, so this coordinator joins the master under a new peer id");
+    updateIdentity(
+        LogPositions.START,
+        member -> {
+          member.setPeerIndex(MemberRecords.createPeerIndex()).clearVotedFor();
+          if (voter || observer) {
+            member.setRequestedRole((voter ? MemberRole.VOTER : MemberRole.OBSERVER).name());
+          }
+        });
+  }
+
+  /** A crash between the steps leaves no watermark, so the next start recovers again. */
+  private void updateIdentity(LogPosition logFloor, Consumer<MemberRecord.Builder> update)
+      throws IOException {
+    state.deleteWatermark();
+    state.updateMember(update);
+    state.setLogFloor(logFloor);
+  }
+
+  private String describeWait(Survey survey) {
+    if (survey.getVoterAddresses().isEmpty()) {
+      return "No journal was found in %s or on peers=%s. For a new cluster, run 'yardmaster bootstrap --config FILE' once for each voter, and start them again."
+          .formatted(directory.root(), configuredPeers);
+    }
+    if (!survey.getSilentAddresses().isEmpty()) {
+      return "The journal in %s cannot be proven current, so this coordinator waits for the voters %s. If they are lost for good, %s"
+          .formatted(directory.root(), survey.getSilentAddresses(), OVERRIDE_ADVICE);
+    }
+    return "A majority of the voters %s have an empty, old or damaged journal. Restore their disks; otherwise %s"
+        .formatted(survey.getVoterAddresses(), OVERRIDE_ADVICE);
+  }
+}

@@ -1,0 +1,143 @@
+package io.yardmaster.consensus.storage;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.yardmaster.consensus.proto.LogPosition;
+import io.yardmaster.consensus.proto.MemberRecord;
+import io.yardmaster.consensus.proto.MemberState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this member has fsynced. The storage classes report each change after its fsync and before
+ * Raft acknowledges it, and each truncation before it happens, so the watermark always covers what
+ * other members rely on.
+ *
+ * <p>A recovering member also has a <em>log floor</em>, which covers every entry that it may have
+ * acknowledged and forgotten. There is no watermark until the log has reached it. Thread-safe; only
+ * {@link #updateMember} waits for the disk.
+ */
+public final class DurableState {
+  private final Path memberFile;
+  private final WatermarkFile watermarkFile;
+  private final LogSummary log;
+  private final Object memberFileLock = new Object();
+  private volatile MemberRecord member;
+  private @Nullable LogPosition logFloor;
+  private @Nullable LogPosition lastLogBeforeLoss;
+  private boolean started;
+
+  DurableState(
+      Path memberFile,
+      WatermarkFile watermarkFile,
+      MemberRecord member,
+      LogSummary log,
+      @Nullable LogPosition lastLogBeforeLoss) {
+    this.memberFile = memberFile;
+    this.watermarkFile = watermarkFile;
+    this.member = member;
+    this.log = log;
+    this.lastLogBeforeLoss = lastLogBeforeLoss;
+  }
+
+  /** Deletes the watermark of the previous process, before recovery changes the disk. */
+  public synchronized void deleteWatermark() throws IOException {
+    watermarkFile.deleteWatermark();
+  }
+
+  /**
+   * Sets or replaces the log floor. The first call must precede the start of Raft. Once the log has
+   * reached a floor, later calls have no effect.
+   */
+  public synchronized void setLogFloor(LogPosition floor) throws IOException {
+    if (started && logFloor == null) {
+      return;
+    }
+
+    started = true;
+    logFloor = floor;
+    updateWatermark();
+  }
+
+  public synchronized boolean isRecovering() {
+    return !started || logFloor != null;
+  }
+
+  /**
+   * Returns whether a log that ends at {@code position} may lack what this member has forgotten.
+   */
+  public synchronized boolean isBehindFloor(LogPosition position) {
+    return logFloor != null && LogPositions.isBehind(position, logFloor);
+  }
+
+  public MemberRecord getMember() {
+    return member;
+  }
+
+  /** Applies {@code update} to the member record, and returns once the result is durable. */
+  public void updateMember(Consumer<MemberRecord.Builder> update) throws IOException {
+    synchronized (memberFileLock) {
+      MemberRecord.Builder builder = member.toBuilder();
+      update.accept(builder);
+      MemberRecord updatedMember = builder.build();
+      ChecksummedFiles.writeMessage(memberFile, updatedMember);
+      member = updatedMember;
+      updateWatermark();
+    }
+  }
+
+  /** Records a snapshot that has been moved to its final directory. */
+  public synchronized void addSnapshot(SnapshotMeta meta) throws IOException {
+    log.addSnapshot(meta);
+    updateWatermark();
+  }
+
+  synchronized void addEntries(List<LogEntry> entries) throws IOException {
+    entries.forEach(log::addEntry);
+    updateWatermark();
+  }
+
+  synchronized void removeEntriesAfter(LogPosition lastKeptPosition) throws IOException {
+    log.removeEntriesAfter(lastKeptPosition);
+    updateWatermark();
+  }
+
+  public synchronized LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  public synchronized long getSnapshotIndex() {
+    return log.getSnapshotIndex();
+  }
+
+  public synchronized PeerSets getLatestPeerSets() {
+    return log.getPeerSets(Long.MAX_VALUE);
+  }
+
+  /** Returns whether the voters at {@code index} differ from those in the snapshot. */
+  public synchronized boolean haveVotersChangedSinceSnapshot(long index) {
+    return !log.getPeerSets(index).toVoterSet(0).equals(log.getPeerSets(0).toVoterSet(0));
+  }
+
+  /** Returns the answer to a recovering member's survey. */
+  public synchronized MemberState describeMember(long appliedIndex) {
+    MemberState.Builder state = log.describeLog(appliedIndex).setTerm(member.getTerm());
+    if (member.getDataLost() && isRecovering()) {
+      state.setDataLost(true);
+      if (lastLogBeforeLoss != null) {
+        state.setLastLogBeforeLoss(lastLogBeforeLoss);
+      }
+    }
+    return state.build();
+  }
+
+  private synchronized void updateWatermark() throws IOException {
+    if (started && !isBehindFloor(log.getLastPosition())) {
+      logFloor = null;
+      watermarkFile.writeWatermark(member, log.getLastPosition());
+    }
+  }
+}

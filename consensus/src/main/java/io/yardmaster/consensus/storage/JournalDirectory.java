@@ -1,0 +1,80 @@
+package io.yardmaster.consensus.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.util.Utils;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** The layout of the journal's part of a data directory. */
+public record JournalDirectory(Path root) {
+  public static JournalDirectory inDataDirectory(Path dataDirectory) {
+    return new JournalDirectory(dataDirectory.toAbsolutePath().normalize().resolve("journal"));
+  }
+
+  public Path memberFile() {
+    return root.resolve("member");
+  }
+
+  public Path logDirectory() {
+    return root.resolve("log");
+  }
+
+  public Path snapshotsDirectory() {
+    return root.resolve("snapshots");
+  }
+
+  public Path snapshotDirectory(long lastIncludedIndex) {
+    return snapshotsDirectory().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + lastIncludedIndex);
+  }
+
+  /** Returns the file whose existence is an operator's order to stop waiting for other voters. */
+  public Path overrideFile() {
+    return root.resolve("force-recovery");
+  }
+
+  /** Creates the directory and locks it against other processes, until the result is closed. */
+  public Closeable acquireLock() throws IOException {
+    Files.createDirectories(root);
+    Path dataDirectory = requireNonNull(root.getParent());
+    Utils.fsync(dataDirectory.toFile());
+    Utils.fsync(dataDirectory.resolve("..").toFile());
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLock(channel)) {
+      channel.close();
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE, "Another coordinator is using data_directory=" + dataDirectory);
+    }
+    return channel;
+  }
+
+  /** Moves {@code paths} to a new directory, which it returns. They are kept for the operator. */
+  public Path quarantinePaths(List<Path> paths) throws IOException {
+    Path target = Files.createTempDirectory(root, "damaged-");
+    for (Path path : paths) {
+      if (Files.exists(path)) {
+        Files.move(path, target.resolve(path.getFileName()));
+      }
+    }
+    Utils.fsync(root.toFile());
+    return target;
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+}

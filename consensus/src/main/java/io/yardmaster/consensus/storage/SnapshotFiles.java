@@ -1,0 +1,132 @@
+package io.yardmaster.consensus.storage;
+
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.consensus.proto.SnapshotManifest;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One snapshot directory: the state machine's files, a manifest with their checksums, and the Raft
+ * library's file table. The library neither checksums nor fsyncs a state machine's files.
+ */
+public record SnapshotFiles(Path directory) {
+  private static final String MANIFEST_NAME = "manifest";
+
+  /** Returns the directory of the state machine's files, and creates it if there are none. */
+  public Path createStateDirectory() throws IOException {
+    return Files.createDirectories(directory.resolve("state"));
+  }
+
+  /**
+   * Makes the state machine's files durable, writes the manifest, and returns all file names.
+   *
+   * <p>A hard link to a file of {@code previous} keeps its checksum. That saves reading most of the
+   * label index, and does not certify a file that has been damaged since.
+   */
+  public Set<String> sealFiles(SnapshotMeta meta, SnapshotFiles previous) throws IOException {
+    Map<String, Integer> previousChecksums = previous.readChecksumsIfIntact();
+    SnapshotManifest.Builder builder =
+        SnapshotManifest.newBuilder().setSnapshotMeta(meta.toByteString());
+    try (Stream<Path> paths = Files.walk(createStateDirectory())) {
+      for (Path path : paths.toList()) {
+        Utils.fsync(path.toFile());
+        if (Files.isRegularFile(path)) {
+          String name = directory.relativize(path).toString();
+          Integer previousChecksum = previousChecksums.get(name);
+          builder.putChecksums(
+              name,
+              previousChecksum != null && previous.hasLink(name, path)
+                  ? previousChecksum
+                  : computeChecksum(path));
+        }
+      }
+    }
+    SnapshotManifest manifest = builder.build();
+    ChecksummedFiles.writeMessage(directory.resolve(MANIFEST_NAME), manifest);
+    return listFileNames(manifest);
+  }
+
+  /** Reads every file, and throws {@link DamagedFileException} if one is not as it was written. */
+  @CanIgnoreReturnValue
+  public SnapshotMeta verifyFiles() throws IOException {
+    SnapshotManifest manifest = readManifest();
+    for (Map.Entry<String, Integer> checksum : manifest.getChecksumsMap().entrySet()) {
+      Path file = directory.resolve(checksum.getKey());
+      if (Files.notExists(file) || computeChecksum(file) != checksum.getValue()) {
+        throw new DamagedFileException(file, "it is missing or fails its checksum");
+      }
+    }
+    SnapshotMeta meta = SnapshotMeta.parseFrom(manifest.getSnapshotMeta());
+    Path tableFile = directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    LocalSnapshotPbMeta table = readFileTable(tableFile);
+    Set<String> listedNames =
+        table.getFilesList().stream().map(file -> file.getName()).collect(Collectors.toSet());
+    if (!table.getMeta().equals(meta) || !listedNames.equals(listFileNames(manifest))) {
+      throw new DamagedFileException(tableFile, "it differs from the manifest");
+    }
+    return meta;
+  }
+
+  /**
+   * The library's reader allocates whatever a damaged length says, so the lengths are checked here.
+   */
+  private static LocalSnapshotPbMeta readFileTable(Path file) throws IOException {
+    try {
+      ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(file));
+      ByteString typeName = ByteString.copyFrom(buffer, buffer.getInt());
+      if (!typeName.toStringUtf8().equals(LocalSnapshotPbMeta.getDescriptor().getFullName())
+          || buffer.getInt() != buffer.remaining()) {
+        throw new DamagedFileException(file, "malformed header");
+      }
+      return LocalSnapshotPbMeta.parseFrom(buffer);
+    } catch (NoSuchFileException
+        | InvalidProtocolBufferException
+        | BufferUnderflowException
+        | IndexOutOfBoundsException e) {
+      throw new DamagedFileException(file, e.toString(), e);
+    }
+  }
+
+  private SnapshotManifest readManifest() throws IOException {
+    return ChecksummedFiles.readMessage(
+        directory.resolve(MANIFEST_NAME), SnapshotManifest.parser());
+  }
+
+  private Map<String, Integer> readChecksumsIfIntact() throws IOException {
+    try {
+      return readManifest().getChecksumsMap();
+    } catch (DamagedFileException e) {
+      return Map.of();
+    }
+  }
+
+  private boolean hasLink(String name, Path file) throws IOException {
+    Path ownFile = directory.resolve(name);
+    return Files.exists(ownFile) && Files.isSameFile(ownFile, file);
+  }
+
+  private static Set<String> listFileNames(SnapshotManifest manifest) {
+    return Sets.union(manifest.getChecksumsMap().keySet(), Set.of(MANIFEST_NAME));
+  }
+
+  private static int computeChecksum(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt();
+  }
+}

@@ -1,0 +1,70 @@
+package io.yardmaster.consensus.storage;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import io.yardmaster.consensus.proto.LogPosition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The library's RocksDB log, reporting to {@link DurableState}. An exception stops the member. */
+final class TrackedLogStorage extends RocksDBLogStorage {
+  private static final long MAX_WRITE_AHEAD_LOG_BYTES = 32 << 20;
+  private static final int KEPT_INFO_LOG_COUNT = 3;
+
+  static {
+    // The library's defaults would keep up to 1 GiB of truncated entries in memtables and logs.
+    StorageOptionsFactory.registerRocksDBOptions(
+        RocksDBLogStorage.class,
+        StorageOptionsFactory.getDefaultRocksDBOptions()
+            .setMaxTotalWalSize(MAX_WRITE_AHEAD_LOG_BYTES)
+            .setKeepLogFileNum(KEPT_INFO_LOG_COUNT));
+  }
+
+  private final DurableState state;
+
+  TrackedLogStorage(String path, RaftOptions options, DurableState state) {
+    super(path, options);
+    this.state = state;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    int appendedCount = super.appendEntries(entries);
+    try {
+      state.addEntries(entries.subList(0, appendedCount));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return appendedCount;
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    LogEntry lastKeptEntry = getEntry(lastIndexKept);
+    return truncateAfter(
+        lastKeptEntry == null ? LogPositions.of(0, lastIndexKept) : LogPositions.of(lastKeptEntry));
+  }
+
+  /**
+   * Discards a log that conflicts with an installed snapshot. The library's version destroys the
+   * database, which a crash would make look like a lost log, and then stores an entry at {@code
+   * nextLogIndex} that no leader wrote.
+   */
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return truncateAfter(LogPositions.of(0, nextLogIndex - 1)) && truncatePrefix(nextLogIndex);
+  }
+
+  private boolean truncateAfter(LogPosition lastKeptPosition) {
+    try {
+      state.removeEntriesAfter(lastKeptPosition);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return getLastLogIndex() <= lastKeptPosition.getIndex()
+        || super.truncateSuffix(lastKeptPosition.getIndex());
+  }
+}

@@ -1,0 +1,42 @@
+package io.yardmaster.consensus.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.yardmaster.consensus.JournalStateMachine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps every entry as a line of text; an entry's outcome is the number of lines. */
+final class ListStateMachine implements JournalStateMachine<Integer> {
+  private static final String FILE_NAME = "lines";
+
+  private final List<String> lines = new ArrayList<>();
+
+  synchronized List<String> getLines() {
+    return List.copyOf(lines);
+  }
+
+  @Override
+  public synchronized Integer apply(long index, long term, ByteBuffer entry) {
+    lines.add(UTF_8.decode(entry).toString());
+    return lines.size();
+  }
+
+  @Override
+  public JournalStateMachine.Snapshot captureSnapshot() {
+    List<String> capturedLines = getLines();
+    return directory ->
+        Files.write(
+            Files.createDirectory(directory.resolve("nested")).resolve(FILE_NAME), capturedLines);
+  }
+
+  @Override
+  public synchronized void loadSnapshot(Path directory) throws IOException {
+    lines.clear();
+    lines.addAll(Files.readAllLines(directory.resolve("nested").resolve(FILE_NAME)));
+  }
+}

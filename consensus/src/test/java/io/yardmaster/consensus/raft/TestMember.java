@@ -1,0 +1,193 @@
+package io.yardmaster.consensus.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Setting;
+import io.yardmaster.common.Settings;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.RpcException;
+import io.yardmaster.rpc.RpcException.Reason;
+import io.yardmaster.rpc.RpcMethod;
+import io.yardmaster.rpc.netty.NettyTransport;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+
+/** A journal member with real sockets and files in the test's JVM, and its faults. */
+final class TestMember implements PeerClient {
+  /** Below the ephemeral range, so that no outgoing connection takes a stopped member's port. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(14_000 + 200 * Math.floorMod(ProcessHandle.current().pid(), 5));
+
+  final String address = "127.0.0.1:" + findFreePort();
+  final Path dataDirectory;
+  final JournalDirectory journalDirectory;
+  private final Path watermarkDirectory;
+  private final Set<String> blockedAddresses = ConcurrentHashMap.newKeySet();
+  private final Map<String, Duration> replicationDelays = new ConcurrentHashMap<>();
+  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private Settings settings;
+  private NettyTransport transport;
+  private volatile boolean running;
+  private volatile RaftJournal<Integer> journal;
+  private volatile ListStateMachine stateMachine;
+
+  TestMember(Path directory, Settings clusterSettings) {
+    dataDirectory = directory.resolve("data");
+    journalDirectory = JournalDirectory.inDataDirectory(dataDirectory);
+    watermarkDirectory = directory.resolve("tmpfs");
+    settings =
+        clusterSettings
+            .with(CoordinatorSettings.RPC_ADDRESS, address)
+            .with(CoordinatorSettings.DATA_DIRECTORY, dataDirectory.toString())
+            .with(ConsensusSettings.WATERMARK_DIRECTORY, watermarkDirectory.toString());
+  }
+
+  void putSetting(Setting<?> setting, String text) {
+    settings = settings.with(setting, text);
+  }
+
+  void start() {
+    MeterRegistry registry = new SimpleMeterRegistry();
+    transport = NettyTransport.start(settings, registry);
+    stateMachine = new ListStateMachine();
+    running = true;
+    journal =
+        RaftJournal.start(settings, stateMachine, this, transport, registry, fatalError::complete);
+  }
+
+  /** Stops the member without a message to the others. */
+  void kill() {
+    if (running) {
+      running = false;
+      transport.close();
+      journal.close();
+    }
+  }
+
+  /** Kills the member and loses its watermark. */
+  void rebootMachine() throws IOException {
+    kill();
+    FileUtils.deleteDirectory(watermarkDirectory.toFile());
+  }
+
+  void wipeDisk() throws IOException {
+    kill();
+    FileUtils.deleteDirectory(dataDirectory.toFile());
+  }
+
+  /** Restarts the member, and copies its data directory in between. */
+  void backUpDisk() throws IOException {
+    kill();
+    FileUtils.deleteDirectory(getBackupDirectory());
+    FileUtils.copyDirectory(dataDirectory.toFile(), getBackupDirectory());
+    start();
+  }
+
+  void restoreDisk() throws IOException {
+    wipeDisk();
+    FileUtils.copyDirectory(getBackupDirectory(), dataDirectory.toFile());
+  }
+
+  void blockCallsTo(TestMember other) {
+    blockedAddresses.add(other.address);
+  }
+
+  /** Delays log entries to {@code other}, but not heartbeats. */
+  void delayReplicationTo(TestMember other, Duration delay) {
+    replicationDelays.put(other.address, delay);
+  }
+
+  void healNetwork() {
+    blockedAddresses.clear();
+    replicationDelays.clear();
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  boolean hasState(JournalStatus.State state) {
+    return running && journal.getStatus().state() == state;
+  }
+
+  RaftJournal<Integer> getJournal() {
+    return journal;
+  }
+
+  CompletableFuture<Throwable> getFatalError() {
+    return fatalError;
+  }
+
+  CompletableFuture<Integer> appendLine(String line) {
+    return journal.append(journal.getLeader().map(Leader::term).orElse(0L), line.getBytes(UTF_8));
+  }
+
+  /** Reads behind a barrier. */
+  CompletableFuture<List<String>> readLines() {
+    ListStateMachine currentStateMachine = stateMachine;
+    return journal
+        .awaitReadBarrier()
+        .thenApply(
+            _ -> {
+              checkState(currentStateMachine.equals(stateMachine), "The member has restarted");
+              return currentStateMachine.getLines();
+            });
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      String target, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (blockedAddresses.contains(target)) {
+      return CompletableFuture.failedFuture(new RpcException(Reason.TIMEOUT, "blocked"));
+    }
+    Duration delay = replicationDelays.get(target);
+    if (delay == null || method.lane() != PeerLane.REPLICATION) {
+      return transport.call(target, method, request, timeout);
+    }
+    return new CompletableFuture<NettyTransport>()
+        .completeOnTimeout(transport, delay.toMillis(), TimeUnit.MILLISECONDS)
+        .thenCompose(client -> client.call(target, method, request, timeout));
+  }
+
+  @Override
+  public String toString() {
+    return address + " " + (running ? journal.getStatus() : "stopped");
+  }
+
+  private File getBackupDirectory() {
+    return dataDirectory.resolveSibling("backup").toFile();
+  }
+
+  private static int findFreePort() {
+    while (true) {
+      try (ServerSocket socket =
+          new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        // The port is in use; try the next.
+      }
+    }
+  }
+}
