@@ -1,0 +1,133 @@
+package io.yardmaster.master;
+
+import com.google.common.collect.Iterables;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.catalog.CatalogMaintenance;
+import io.yardmaster.master.catalog.CommandExecutor;
+import io.yardmaster.master.catalog.ReplicaCreator;
+import io.yardmaster.master.member.CoordinatorMonitor;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.proto.AdminReply;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.AwaitVisibleRequest;
+import io.yardmaster.master.proto.ClusterStatus;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.repair.ClusterSurveyor;
+import io.yardmaster.master.repair.RepairScheduler;
+import io.yardmaster.master.repair.ReportReconciler;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.master.transaction.Publisher;
+import io.yardmaster.master.transaction.TransactionManager;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.rpc.EncodedReport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The master's components during one term. It serves from the image at once, before any report. */
+final class ActiveMaster {
+  private static final int MAX_LISTED_ALERTS = 20;
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final CoordinatorMonitor coordinators;
+  private final RepairScheduler repairs;
+  private final ReportReconciler reports;
+  private final TransactionManager transactions;
+  private final CommandExecutor commands;
+
+  ActiveMaster(Term term) {
+    this.term = term;
+    nodes = new NodeMonitor(term);
+    coordinators = new CoordinatorMonitor(term, nodes);
+    ReplicaPlacer placer = new ReplicaPlacer(term, nodes);
+    NodeOrders orders = new NodeOrders(term);
+    repairs = new RepairScheduler(term, nodes, placer, orders);
+    reports = new ReportReconciler(term, repairs, orders);
+    transactions =
+        new TransactionManager(term, new Publisher(term, nodes, repairs, orders), repairs, orders);
+    commands = new CommandExecutor(term, nodes, placer, new ReplicaCreator(term, repairs, orders));
+
+    nodes.start(reports::requestReport);
+    transactions.start();
+    commands.start();
+    coordinators.start();
+    new ClusterSurveyor(term, nodes, placer, repairs).start();
+    new CatalogMaintenance(term, commands).start();
+  }
+
+  void propose(JournalRecord record, CompletableFuture<OutcomeReply> reply) {
+    if (term.isJournalOverloaded()) {
+      throw new YardmasterException(ErrorCode.OVERLOADED, "The journal's queue is full");
+    }
+    Consumer<Outcome> callback =
+        outcome ->
+            reply.complete(
+                OutcomeReply.newBuilder()
+                    .setOutcome(outcome)
+                    .setJournalIndex(term.getImage().journalIndex())
+                    .build());
+    switch (record.getKindCase()) {
+      case COMMIT -> transactions.commit(record.getCommit(), callback);
+      case COMMIT_PRECOMMITTED ->
+          transactions.commitPrecommitted(record.getCommitPrecommitted(), callback);
+      case ABORT -> transactions.abort(record.getAbort(), callback);
+      case COMMAND -> commands.executeCommand(record.getCommand(), callback);
+      default ->
+          throw new YardmasterException(
+              ErrorCode.INVALID_ARGUMENT, "Only the master proposes " + record.getKindCase());
+    }
+  }
+
+  void awaitVisible(AwaitVisibleRequest request, CompletableFuture<TransactionStatus> reply) {
+    transactions.awaitVisible(
+        request.getTxnId(),
+        Duration.ofMillis(request.getTimeoutMillis()),
+        state -> reply.complete(TransactionStatus.newBuilder().setState(state).build()));
+  }
+
+  void recordHeartbeat(CoordinatorStatus status, CompletableFuture<ClusterStatus> reply) {
+    coordinators.recordHeartbeat(status);
+    reply.complete(
+        ClusterStatus.newBuilder()
+            .addAllCoordinators(coordinators.listStatuses())
+            .addAllNodes(nodes.listStatuses())
+            .setRepair(
+                repairs.getStatus().toBuilder()
+                    .addAllAlerts(Iterables.limit(term.getAlerts(), MAX_LISTED_ALERTS)))
+            .build());
+  }
+
+  void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
+    Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
+    switch (request.getKindCase()) {
+      case HOLD_COMMITS_TABLE_ID ->
+          transactions.holdCommits(request.getHoldCommitsTableId(), onSuccess);
+      case REPAIR_TABLE_ID -> {
+        repairs.checkTable(request.getRepairTableId());
+        onSuccess.run();
+      }
+      default ->
+          coordinators
+              .changeMembership(request)
+              .whenComplete(
+                  (_, failure) ->
+                      term.execute(
+                          failure == null
+                              ? onSuccess
+                              : () ->
+                                  reply.completeExceptionally(YardmasterException.from(failure))));
+    }
+  }
+
+  /** Called on an I/O thread. */
+  void acceptReport(EncodedReport report) {
+    term.execute(() -> reports.acceptReport(report));
+  }
+}

@@ -1,0 +1,188 @@
+package io.yardmaster.master;
+
+import com.google.protobuf.MessageLite;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.CoordinatorHeartbeat;
+import io.yardmaster.master.client.LocalMetadataView;
+import io.yardmaster.master.client.MasterChannel;
+import io.yardmaster.master.client.MasterClient;
+import io.yardmaster.master.client.MasterMethods;
+import io.yardmaster.master.client.RemoteMasterClient;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.proto.BeginEpoch;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.EncodedReport;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts an {@link ActiveMaster} whenever this coordinator leads the journal, and moves the calls
+ * of coordinators and nodes onto its event loop.
+ */
+public final class Master implements LeadershipListener {
+  private static final Logger logger = LoggerFactory.getLogger(Master.class);
+  private static final Duration RESTART_DELAY = Duration.ofMillis(100);
+
+  private interface Handler<Q, R> {
+    void handleRequest(ActiveMaster master, Q request, CompletableFuture<R> reply);
+  }
+
+  private final MasterEnvironment environment;
+  private final Set<CompletableFuture<?>> unansweredReplies = new LinkedHashSet<>();
+  private @Nullable Term term;
+  private volatile @Nullable ActiveMaster activeMaster;
+
+  private Master(MasterEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Starts both the master and the client side of one coordinator. Closing the loop stops them. */
+  public static ClusterContext start(MasterEnvironment environment) {
+    Master master = new Master(environment);
+    master.register(MasterMethods.PROPOSE, ActiveMaster::propose);
+    master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
+    master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
+    master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
+    environment.peerServer().registerReportHandler(master::acceptReport);
+
+    Settings settings = environment.settings();
+    MetadataJournal<AppliedEntry> journal = environment.journal();
+    EventLoop loop = environment.loop();
+    MasterChannel channel = new MasterChannel(journal, environment.peerClient(), loop);
+    journal.addListener(master);
+    journal.addListener(channel);
+    LocalMetadataView metadata = new LocalMetadataView(environment.stateMachine(), journal, loop);
+    CoordinatorHeartbeat heartbeat =
+        new CoordinatorHeartbeat(settings, channel, metadata, environment.storageClient());
+    heartbeat.start();
+    MasterClient client =
+        new RemoteMasterClient(
+            settings.get(CoordinatorSettings.RPC_ADDRESS),
+            channel,
+            metadata,
+            loop,
+            environment.random());
+    return new ClusterContext(
+        settings,
+        environment.meterRegistry(),
+        environment.storageClient(),
+        environment.peerClient(),
+        environment.peerServer(),
+        metadata,
+        client,
+        heartbeat);
+  }
+
+  @Override
+  public void onLeaderStart(long raftTerm) {
+    environment.loop().execute(() -> beginTerm(raftTerm));
+  }
+
+  @Override
+  public void onLeaderStop() {
+    environment.loop().execute(this::endTerm);
+  }
+
+  private void beginTerm(long raftTerm) {
+    endTerm();
+    Term newTerm = new Term(environment, raftTerm, () -> restartTerm(raftTerm));
+    term = newTerm;
+    BeginEpoch.Builder record =
+        BeginEpoch.newBuilder()
+            .setMasterAddress(newTerm.getSetting(CoordinatorSettings.RPC_ADDRESS))
+            .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
+    newTerm.propose(
+        JournalRecord.newBuilder().setBeginEpoch(record),
+        _ -> {
+          logger.info("This coordinator is the master in epoch={}", newTerm.getImage().epoch());
+          activeMaster = new ActiveMaster(newTerm);
+        });
+  }
+
+  /** Rebuilds the soft state after a defect, which may have left it inconsistent. */
+  private void restartTerm(long raftTerm) {
+    endTerm();
+    term = new Term(environment, raftTerm, () -> {});
+    term.schedule(RESTART_DELAY, () -> beginTerm(raftTerm));
+  }
+
+  private void endTerm() {
+    if (term != null) {
+      term.close();
+    }
+    term = null;
+    activeMaster = null;
+    List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies);
+    replies.forEach(Master::refuseAsNotMaster);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void register(
+      RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    environment
+        .peerServer()
+        .register(
+            method,
+            request -> {
+              CompletableFuture<R> reply = new CompletableFuture<>();
+              environment.loop().execute(() -> dispatchRequest(handler, request, reply));
+              return reply;
+            });
+  }
+
+  private <Q, R> void dispatchRequest(
+      Handler<Q, R> handler, Q request, CompletableFuture<R> callerReply) {
+    ActiveMaster master = activeMaster;
+    if (master == null) {
+      refuseAsNotMaster(callerReply);
+      return;
+    }
+    // Only the loop completes this future, whereas the caller's can time out on any thread.
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    unansweredReplies.add(reply);
+    reply.whenComplete(
+        (value, failure) -> {
+          unansweredReplies.remove(reply);
+          if (failure == null) {
+            callerReply.complete(value);
+          } else {
+            callerReply.completeExceptionally(failure);
+          }
+        });
+    try {
+      handler.handleRequest(master, request, reply);
+    } catch (RuntimeException e) {
+      reply.completeExceptionally(e);
+    }
+  }
+
+  private Status acceptReport(EncodedReport report) {
+    ActiveMaster master = activeMaster;
+    if (master == null) {
+      return Status.BUSY;
+    }
+    master.acceptReport(report);
+    return Status.OK;
+  }
+
+  private static void refuseAsNotMaster(CompletableFuture<?> reply) {
+    reply.completeExceptionally(
+        new YardmasterException(ErrorCode.NOT_MASTER, "This coordinator is not the master"));
+  }
+}

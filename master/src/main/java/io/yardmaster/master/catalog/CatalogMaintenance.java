@@ -1,0 +1,80 @@
+package io.yardmaster.master.catalog;
+
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.RecycledObject;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Purges expired objects from the recycle bin, and adds and drops dynamic partitions. */
+public final class CatalogMaintenance {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private final Term term;
+  private final CommandExecutor commands;
+  private final Duration retention;
+
+  public CatalogMaintenance(Term term, CommandExecutor commands) {
+    this.term = term;
+    this.commands = commands;
+    retention = term.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
+  }
+
+  public void start() {
+    term.scheduleRepeatedly(INTERVAL, this::purgeExpiredObjects);
+    term.scheduleRepeatedly(INTERVAL, this::updateDynamicPartitions);
+  }
+
+  private void purgeExpiredObjects() {
+    for (RecycledObject object : term.getImage().catalog().recycleBin().values()) {
+      if (term.currentTimeMillis() - object.getDropTimeMillis() >= retention.toMillis()) {
+        term.propose(JournalRecord.newBuilder().setPurge(object), _ -> {});
+      }
+    }
+  }
+
+  private void updateDynamicPartitions() {
+    Catalog catalog = term.getImage().catalog();
+    Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
+    term.computeInBackground(
+        () -> planChanges(catalog, now), changes -> changes.forEach(this::executeChange));
+  }
+
+  private record Change(Table table, Command command) {}
+
+  private static List<Change> planChanges(Catalog catalog, Instant now) {
+    List<Change> changes = new ArrayList<>();
+    for (Database database : catalog.listDatabases()) {
+      for (Table table : catalog.listTables(database)) {
+        DynamicPartitioning.parse(table.definition()).stream()
+            .flatMap(rule -> rule.planCommands(table, now).stream())
+            .forEach(command -> changes.add(new Change(table, command)));
+      }
+    }
+    return changes;
+  }
+
+  private void executeChange(Change change) {
+    String alertKey = "dynamic partitions " + change.table().id();
+    commands.executeCommand(
+        CommandRecord.newBuilder().setCommand(change.command()).build(),
+        outcome -> {
+          if (Term.isAccepted(outcome)) {
+            term.clearAlert(alertKey);
+          } else {
+            term.raiseAlert(
+                alertKey,
+                "Cannot update the dynamic partitions of table '%s': %s"
+                    .formatted(change.table().name(), outcome.getErrorMessage()));
+          }
+        });
+  }
+}

@@ -1,0 +1,151 @@
+package io.yardmaster.master.catalog;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.Placement;
+import io.yardmaster.metadata.proto.TableDefinition;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Adds to a command what only the master knows, such as placements, and journals it. */
+public final class CommandExecutor {
+  private static final int MAX_BUCKET_COUNT = 4_096;
+  private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final ReplicaPlacer placer;
+  private final ReplicaCreator replicaCreator;
+
+  public CommandExecutor(
+      Term term, NodeMonitor nodes, ReplicaPlacer placer, ReplicaCreator replicaCreator) {
+    this.term = term;
+    this.nodes = nodes;
+    this.placer = placer;
+    this.replicaCreator = replicaCreator;
+  }
+
+  /** Finishes the partitions that an earlier master left half created. */
+  public void start() {
+    MetadataImage image = term.getImage();
+    term.computeInBackground(
+        () ->
+            image.partitions().values().stream()
+                .filter(partition -> !partition.created())
+                .map(Partition::id)
+                .toList(),
+        replicaCreator::createReplicas);
+  }
+
+  public void executeCommand(CommandRecord request, Consumer<Outcome> callback) {
+    CommandRecord.Builder record = request.toBuilder();
+    try {
+      record
+          .setCommand(addDynamicPartitions(request.getCommand()))
+          .addAllPlacements(placePartitions(record.getCommand()));
+    } catch (YardmasterException e) {
+      // Journaled, because an earlier attempt of this request may be in flight, or this master
+      // stale.
+      record
+          .clearCommand()
+          .setRefusal(
+              Outcome.newBuilder()
+                  .setErrorCode(e.getCode().name())
+                  .setErrorMessage(e.getMessage()));
+    }
+    term.propose(
+        JournalRecord.newBuilder().setCommand(record),
+        outcome -> {
+          nodes.updateNodes();
+          replicaCreator.createReplicas(outcome.getPartitionIdsList());
+          callback.accept(outcome);
+        });
+  }
+
+  private Command addDynamicPartitions(Command command) {
+    if (command.hasAlterTable()) {
+      DynamicPartitioning.validate(command.getAlterTable().getDefinition());
+    }
+    if (!command.hasCreateTable()) {
+      return command;
+    }
+    Command.Builder result = command.toBuilder();
+    DynamicPartitioning.parse(command.getCreateTable().getDefinition())
+        .ifPresent(
+            rule ->
+                result
+                    .getCreateTableBuilder()
+                    .addAllOptionalPartitions(
+                        rule.listRequiredPartitions(
+                            Instant.ofEpochMilli(term.currentTimeMillis()))));
+    return result.build();
+  }
+
+  private List<Placement> placePartitions(Command command) {
+    Catalog catalog = term.getImage().catalog();
+    return switch (command.getKindCase()) {
+      case CREATE_TABLE -> {
+        Command.CreateTable create = command.getCreateTable();
+        yield placePartitions(
+            new Table(0, 0, create.getName(), create.getDefinition(), PartitionIndex.EMPTY),
+            Stream.concat(
+                create.getPartitionsList().stream(), create.getOptionalPartitionsList().stream()));
+      }
+      case ADD_PARTITIONS ->
+          placePartitions(
+              catalog.getTable(command.getAddPartitions().getTableId()),
+              command.getAddPartitions().getPartitionsList().stream());
+      case TRUNCATE -> {
+        Table table = catalog.getTable(command.getTruncate().getTableId());
+        yield placePartitions(
+            table,
+            table.selectPartitions(command.getTruncate().getPartitionNamesList()).stream()
+                .map(PartitionIndex.Entry::definition));
+      }
+      default -> List.of();
+    };
+  }
+
+  private List<Placement> placePartitions(Table table, Stream<PartitionDefinition> partitions) {
+    TableDefinition definition = table.definition();
+    int[] bucketCounts =
+        partitions
+            .mapToInt(
+                partition ->
+                    partition.getBucketCount() == 0
+                        ? definition.getDistribution().getBucketCount()
+                        : partition.getBucketCount())
+            .toArray();
+    long replicaCount = 0;
+    for (int bucketCount : bucketCounts) {
+      if (bucketCount < 1 || bucketCount > MAX_BUCKET_COUNT) {
+        throw new YardmasterException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "Invalid BUCKETS %d: expected 1 to %d".formatted(bucketCount, MAX_BUCKET_COUNT));
+      }
+      replicaCount += (long) bucketCount * definition.getReplicationFactor();
+    }
+    if (replicaCount > MAX_REPLICAS_PER_COMMAND) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The statement would create %d replicas; the limit is %d"
+              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND));
+    }
+    return placer.placePartitions(table, bucketCounts);
+  }
+}

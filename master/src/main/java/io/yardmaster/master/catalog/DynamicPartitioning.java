@@ -1,0 +1,234 @@
+package io.yardmaster.master.catalog;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Literal;
+import io.yardmaster.protocol.TypeKind;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAdjusters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * A table's {@code dynamic_partition.*} properties: a window of range partitions that moves with
+ * the calendar. Offsets count periods from the current one.
+ *
+ * @param firstCreatedOffset the oldest period for which a partition is created
+ * @param firstKeptOffset partitions before this period are dropped; empty to keep all
+ */
+record DynamicPartitioning(
+    PeriodUnit unit,
+    ZoneId zone,
+    String prefix,
+    boolean isDateColumn,
+    int bucketCount,
+    int firstDay,
+    int firstCreatedOffset,
+    int lastCreatedOffset,
+    OptionalInt firstKeptOffset) {
+
+  private static final String PROPERTY_PREFIX = "dynamic_partition.";
+  private static final int MAX_OFFSET = 4_096;
+  private static final ImmutableSet<String> SUPPORTED_PROPERTIES =
+      ImmutableSet.of(
+          "enable",
+          "time_unit",
+          "time_zone",
+          "start",
+          "end",
+          "prefix",
+          "buckets",
+          "create_history_partition",
+          "history_partition_num",
+          "start_day_of_week",
+          "start_day_of_month",
+          "reserved_history_periods",
+          // Doris prints these. They choose storage, and change no result.
+          "replication_num",
+          "replication_allocation",
+          "hot_partition_num",
+          "storage_medium",
+          "storage_policy");
+
+  enum PeriodUnit {
+    HOUR(ChronoUnit.HOURS, "uuuuMMddHH"),
+    DAY(ChronoUnit.DAYS, "uuuuMMdd"),
+    WEEK(ChronoUnit.WEEKS, "YYYY_ww"),
+    MONTH(ChronoUnit.MONTHS, "uuuuMM"),
+    YEAR(ChronoUnit.YEARS, "uuuu");
+
+    private final ChronoUnit length;
+    private final DateTimeFormatter nameFormat;
+
+    PeriodUnit(ChronoUnit length, String namePattern) {
+      this.length = length;
+      // This locale numbers weeks as ISO 8601 does.
+      nameFormat = DateTimeFormatter.ofPattern(namePattern, Locale.UK);
+    }
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
+  static void validate(TableDefinition table) {
+    parse(table);
+  }
+
+  /** Returns the table's rule if it is enabled, or throws {@code INVALID_ARGUMENT}. */
+  @CanIgnoreReturnValue
+  static Optional<DynamicPartitioning> parse(TableDefinition table) {
+    PropertyReader properties = new PropertyReader(table.getPropertiesMap(), PROPERTY_PREFIX);
+    properties.checkNames(SUPPORTED_PROPERTIES);
+    if (!properties.hasAny() || !properties.getBoolean("enable", true)) {
+      return Optional.empty();
+    }
+    // Ignoring reserved periods would drop partitions that the user has asked to keep.
+    properties.checkUnset("reserved_history_periods", "NULL");
+    PeriodUnit unit =
+        properties.get(
+            "time_unit",
+            null,
+            "HOUR, DAY, WEEK, MONTH or YEAR",
+            text -> PeriodUnit.valueOf(text.toUpperCase(Locale.ROOT)));
+    TypeKind columnKind = getPartitionColumnKind(table);
+    if (columnKind != TypeKind.DATETIME
+        && (columnKind != TypeKind.DATE || unit == PeriodUnit.HOUR)) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Dynamic partitions need PARTITION BY RANGE on one DATETIME column, or on one DATE column unless time_unit is HOUR");
+    }
+    int start = properties.getInt("start", Integer.MIN_VALUE, Integer.MIN_VALUE, -1);
+    int firstCreatedOffset = 0;
+    if (properties.getBoolean("create_history_partition", false)) {
+      int historyCount = properties.getInt("history_partition_num", -1, -1, MAX_OFFSET);
+      firstCreatedOffset =
+          historyCount < 0
+              ? properties.getInt("start", null, -MAX_OFFSET, -1)
+              : Math.max(start, -historyCount);
+    }
+    return Optional.of(
+        new DynamicPartitioning(
+            unit,
+            properties.get(
+                "time_zone", "UTC", "a time zone such as Europe/Dublin or +08:00", ZoneId::of),
+            properties.get("prefix", null, "text", text -> text),
+            columnKind == TypeKind.DATE,
+            properties.getInt("buckets", 0, 0, Integer.MAX_VALUE),
+            unit == PeriodUnit.WEEK
+                ? properties.getInt("start_day_of_week", 1, 1, 7)
+                : properties.getInt("start_day_of_month", 1, 1, 28),
+            firstCreatedOffset,
+            properties.getInt("end", null, 0, MAX_OFFSET),
+            start < -MAX_OFFSET * 100 ? OptionalInt.empty() : OptionalInt.of(start)));
+  }
+
+  List<PartitionDefinition> listRequiredPartitions(Instant now) {
+    return IntStream.rangeClosed(firstCreatedOffset, lastCreatedOffset)
+        .mapToObj(
+            offset ->
+                PartitionDefinition.newBuilder()
+                    .setName(prefix + unit.nameFormat.format(getPeriodStart(now, offset)))
+                    .setLowerBound(toKey(getPeriodStart(now, offset)))
+                    .setUpperBound(toKey(getPeriodStart(now, offset + 1)))
+                    .setBucketCount(bucketCount)
+                    .build())
+        .toList();
+  }
+
+  /** Returns the commands that bring {@code table} up to date. Drops go to the recycle bin. */
+  List<Command> planCommands(Table table, Instant now) {
+    List<Command> commands = new ArrayList<>();
+    PartitionIndex existing = table.partitions();
+    List<PartitionDefinition> missing =
+        listRequiredPartitions(now).stream()
+            .filter(
+                partition ->
+                    existing.findByName(partition.getName()).isEmpty()
+                        && existing.findOverlapping(partition).isEmpty())
+            .toList();
+    if (!missing.isEmpty()) {
+      commands.add(
+          Command.newBuilder()
+              .setAddPartitions(
+                  Command.AddPartitions.newBuilder()
+                      .setTableId(table.id())
+                      .addAllPartitions(missing)
+                      .setSkipExisting(true))
+              .build());
+    }
+    if (firstKeptOffset.isPresent()) {
+      PartitionKey firstKeptKey = toKey(getPeriodStart(now, firstKeptOffset.getAsInt()));
+      List<String> expiredNames =
+          existing.getEntries().stream()
+              .takeWhile(
+                  entry -> !PartitionKeys.isBelowUpperBound(firstKeptKey, entry.definition()))
+              .map(PartitionIndex.Entry::name)
+              .toList();
+      if (!expiredNames.isEmpty()) {
+        commands.add(
+            Command.newBuilder()
+                .setDropPartitions(
+                    Command.DropPartitions.newBuilder()
+                        .setTableId(table.id())
+                        .addAllNames(expiredNames))
+                .build());
+      }
+    }
+    return commands;
+  }
+
+  private LocalDateTime getPeriodStart(Instant now, int offset) {
+    LocalDateTime time = LocalDateTime.ofInstant(now, zone);
+    LocalDateTime day = time.truncatedTo(ChronoUnit.DAYS);
+    LocalDateTime currentStart =
+        switch (unit) {
+          case HOUR -> time.truncatedTo(ChronoUnit.HOURS);
+          case DAY -> day;
+          case WEEK -> day.with(TemporalAdjusters.previousOrSame(DayOfWeek.of(firstDay)));
+          case MONTH -> day.minusDays(firstDay - 1L).withDayOfMonth(firstDay);
+          case YEAR -> day.withDayOfYear(1);
+        };
+    return currentStart.plus(offset, unit.length);
+  }
+
+  private PartitionKey toKey(LocalDateTime time) {
+    long value =
+        isDateColumn
+            ? time.toLocalDate().toEpochDay()
+            : TimeUnit.SECONDS.toMicros(time.toEpochSecond(ZoneOffset.UTC));
+    return PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(value)).build();
+  }
+
+  private static TypeKind getPartitionColumnKind(TableDefinition table) {
+    Partitioning partitioning = table.getPartitioning();
+    return table.getColumnsList().stream()
+        .map(ColumnDefinition::getColumn)
+        .filter(
+            column ->
+                partitioning.getKind() == Partitioning.Kind.RANGE
+                    && partitioning.getColumnIdsList().equals(List.of(column.getColumnId())))
+        .map(column -> column.getType().getKind())
+        .findFirst()
+        .orElse(TypeKind.TYPE_KIND_UNSPECIFIED);
+  }
+}

@@ -1,0 +1,164 @@
+package io.yardmaster.master.catalog;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.repair.RepairScheduler;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicasCreated;
+import io.yardmaster.protocol.ReplicaDefinition;
+import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Schema;
+import io.yardmaster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Creates the replicas of journaled partitions, and journals that a partition can take loads once
+ * each of its tablets has a majority. Repair creates the remaining replicas.
+ */
+public final class ReplicaCreator {
+  /** How long a round waits for its slowest node once the majorities exist. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final int TARGET_REQUEST_BYTES = 2 << 20;
+  private static final int REPLICA_ID_BYTES = 40;
+
+  private final Term term;
+  private final RepairScheduler repairs;
+  private final NodeOrders orders;
+  private final LongSet partitionIdsInProgress = new LongOpenHashSet();
+
+  public ReplicaCreator(Term term, RepairScheduler repairs, NodeOrders orders) {
+    this.term = term;
+    this.repairs = repairs;
+    this.orders = orders;
+  }
+
+  /** Idempotent: skips partitions that are created, purged or already in progress. */
+  void createReplicas(List<Long> partitionIds) {
+    Map<Long, List<Partition>> partitionsByTable = new TreeMap<>();
+    for (long partitionId : partitionIds) {
+      Partition partition = term.getImage().partitions().get(partitionId);
+      if (partition != null && !partition.created() && partitionIdsInProgress.add(partitionId)) {
+        partitionsByTable
+            .computeIfAbsent(partition.tableId(), _ -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    partitionsByTable.values().forEach(partitions -> new Round(partitions).sendOrders());
+  }
+
+  /** One attempt to create partitions of one table. */
+  private final class Round {
+    private final List<Partition> partitions;
+    private final LongSet createdReplicaIds = new LongOpenHashSet();
+    private int unansweredCount;
+    private boolean finished;
+
+    Round(List<Partition> partitions) {
+      this.partitions = partitions;
+    }
+
+    void sendOrders() {
+      Schema schema = term.getImage().getTableOf(partitions.getFirst()).toStorageSchema();
+      Map<Long, List<ReplicaDefinition>> replicasByNode = new TreeMap<>();
+      for (Partition partition : partitions) {
+        for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+          for (Replica replica : partition.layout().getTablet(bucket).replicas()) {
+            replicasByNode
+                .computeIfAbsent(replica.nodeId(), _ -> new ArrayList<>())
+                .add(NodeOrders.defineReplica(partition, bucket, replica.id(), schema));
+          }
+        }
+      }
+      int replicasPerRequest =
+          Math.ceilDiv(TARGET_REQUEST_BYTES, schema.getSerializedSize() + REPLICA_ID_BYTES);
+      replicasByNode.forEach(
+          (nodeId, replicas) -> {
+            for (List<ReplicaDefinition> chunk : Lists.partition(replicas, replicasPerRequest)) {
+              unansweredCount++;
+              orders.createReplicas(nodeId, chunk, this::handleReply);
+            }
+          });
+      term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
+    }
+
+    private void handleReply(Reply reply) {
+      for (ReplicaResult result : reply.getCreateReplicas().getResultsList()) {
+        if (result.getStatus() == Status.OK) {
+          createdReplicaIds.add(result.getReplicaId());
+        }
+      }
+      if (--unansweredCount == 0 && !finished) {
+        finish();
+      }
+    }
+
+    private void finishIfMajoritiesExist() {
+      if (finished) {
+        return;
+      }
+      if (partitions.stream().allMatch(this::hasMajorities)) {
+        finish();
+      } else {
+        term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
+      }
+    }
+
+    private void finish() {
+      finished = true;
+      List<Partition> created = partitions.stream().filter(this::hasMajorities).toList();
+      if (created.isEmpty()) {
+        retryLater();
+        return;
+      }
+      ReplicasCreated.Builder record =
+          ReplicasCreated.newBuilder().addAllPartitionIds(Lists.transform(created, Partition::id));
+      term.propose(
+          JournalRecord.newBuilder().setReplicasCreated(record),
+          _ -> {
+            created.forEach(this::repairMissingReplicas);
+            retryLater();
+          });
+    }
+
+    private void retryLater() {
+      List<Long> partitionIds = Lists.transform(partitions, Partition::id);
+      term.schedule(
+          CHECK_INTERVAL,
+          () -> {
+            partitionIdsInProgress.removeAll(partitionIds);
+            createReplicas(partitionIds);
+          });
+    }
+
+    private boolean hasMajorities(Partition partition) {
+      TabletLayout layout = partition.layout();
+      return IntStream.range(0, layout.getBucketCount())
+          .allMatch(
+              bucket ->
+                  layout.hasMajority(
+                      bucket, slot -> createdReplicaIds.contains(layout.getReplicaId(slot))));
+    }
+
+    private void repairMissingReplicas(Partition partition) {
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        if (!partition.layout().getTablet(bucket).replicas().stream()
+            .allMatch(replica -> createdReplicaIds.contains(replica.id()))) {
+          repairs.checkTablet(partition.id(), bucket);
+        }
+      }
+    }
+  }
+}

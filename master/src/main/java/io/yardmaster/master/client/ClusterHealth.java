@@ -1,0 +1,24 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.master.proto.ClusterStatus;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import java.util.List;
+
+/** The master's last word on who is alive. A hint: no safety rule depends on it. Thread-safe. */
+public interface ClusterHealth {
+  /** Returns false if the master has found the node dead; true if it has not, or not yet. */
+  boolean isNodeAlive(long nodeId);
+
+  /** Returns the live coordinators by RPC address, always including this one. */
+  List<CoordinatorStatus> getLiveCoordinators();
+
+  /** Returns the last status from the master; refreshed four times a second. */
+  ClusterStatus getStatus();
+
+  /** Returns this coordinator's own part in the journal, such as leader or follower. */
+  JournalStatus getJournalStatus();
+
+  Membership getMembership();
+}

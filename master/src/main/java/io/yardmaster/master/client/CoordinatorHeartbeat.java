@@ -1,0 +1,141 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.master.proto.ClusterStatus;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.StorageClient;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Tells the master that this coordinator is alive, and keeps the cluster status in its reply. */
+public final class CoordinatorHeartbeat implements ClusterHealth {
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private record View(
+      ClusterStatus status, LongSet deadNodeIds, List<CoordinatorStatus> liveCoordinators) {}
+
+  private final CoordinatorStatus ownStatus;
+  private final MasterChannel channel;
+  private final MetadataJournal<?> journal;
+  private final MetadataView metadata;
+  private final StorageClient storageClient;
+  private final EventLoop loop;
+  private volatile View view;
+  private volatile boolean reachesDeadNodes;
+  private int probeCount;
+
+  public CoordinatorHeartbeat(
+      Settings settings,
+      MasterChannel channel,
+      LocalMetadataView metadata,
+      StorageClient storageClient) {
+    this.channel = channel;
+    this.metadata = metadata;
+    this.storageClient = storageClient;
+    journal = metadata.journal();
+    loop = metadata.loop();
+    ownStatus =
+        CoordinatorStatus.newBuilder()
+            .setName(settings.get(CoordinatorSettings.NAME))
+            .setRpcAddress(settings.get(CoordinatorSettings.RPC_ADDRESS))
+            .setMysqlAddress(settings.get(CoordinatorSettings.MYSQL_ADDRESS))
+            .setHttpAddress(settings.get(CoordinatorSettings.HTTP_ADDRESS))
+            .setAlive(true)
+            .build();
+    view = new View(ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus));
+  }
+
+  public void start() {
+    loop.execute(this::sendHeartbeat);
+  }
+
+  @Override
+  public boolean isNodeAlive(long nodeId) {
+    return !view.deadNodeIds().contains(nodeId);
+  }
+
+  @Override
+  public List<CoordinatorStatus> getLiveCoordinators() {
+    return view.liveCoordinators();
+  }
+
+  @Override
+  public ClusterStatus getStatus() {
+    return view.status();
+  }
+
+  @Override
+  public JournalStatus getJournalStatus() {
+    return journal.getStatus();
+  }
+
+  @Override
+  public Membership getMembership() {
+    return journal.getMembership();
+  }
+
+  private void sendHeartbeat() {
+    CoordinatorStatus request =
+        ownStatus.toBuilder()
+            .setJournalIndex(metadata.getImage().journalIndex())
+            .setReachesDeadNodes(reachesDeadNodes)
+            .build();
+    channel
+        .call(MasterMethods.HEARTBEAT, request, TIMEOUT, TIMEOUT)
+        .thenAcceptAsync(this::updateView, loop)
+        .whenComplete((_, _) -> loop.schedule(INTERVAL, this::sendHeartbeat));
+  }
+
+  private void updateView(ClusterStatus status) {
+    long[] deadNodeIds =
+        status.getNodesList().stream()
+            .filter(node -> !node.getAlive())
+            .mapToLong(NodeStatus::getNodeId)
+            .toArray();
+    Map<String, CoordinatorStatus> liveCoordinators =
+        new TreeMap<>(Map.of(ownStatus.getRpcAddress(), ownStatus));
+    for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
+      if (coordinator.getAlive()) {
+        liveCoordinators.put(coordinator.getRpcAddress(), coordinator);
+      }
+    }
+    view =
+        new View(status, new LongOpenHashSet(deadNodeIds), List.copyOf(liveCoordinators.values()));
+    if (deadNodeIds.length * 2 > status.getNodesCount()) {
+      probeNode(deadNodeIds[Math.floorMod(probeCount++, deadNodeIds.length)]);
+    } else {
+      reachesDeadNodes = false;
+    }
+  }
+
+  /** Finds out whether the nodes are down, or only cut off from the master. */
+  private void probeNode(long nodeId) {
+    MetadataImage image = metadata.getImage();
+    Request request =
+        image.newRequest(nodeId).setGetReplicas(GetReplicasRequest.getDefaultInstance()).build();
+    storageClient
+        .call(image.getNode(nodeId).getAddress(), Lane.HEARTBEAT, request, TIMEOUT)
+        .whenComplete(
+            (reply, failure) ->
+                reachesDeadNodes =
+                    failure == null
+                        && reply.getStatus() == Status.OK
+                        && reply.getEpoch() <= image.epoch());
+  }
+}

@@ -1,0 +1,68 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The {@link MetadataView} of a journal member. */
+public record LocalMetadataView(
+    MetadataStateMachine stateMachine, MetadataJournal<?> journal, EventLoop loop)
+    implements MetadataView {
+  @Override
+  public MetadataImage getImage() {
+    return stateMachine.getImage();
+  }
+
+  @Override
+  public CompletableFuture<MetadataImage> awaitReadBarrier() {
+    return journal.awaitReadBarrier().thenApply(_ -> getImage());
+  }
+
+  @Override
+  public CompletableFuture<MetadataImage> awaitImage(
+      Predicate<MetadataImage> condition, Duration timeout) {
+    CompletableFuture<MetadataImage> future = stateMachine.awaitImage(condition);
+    if (!future.isDone()) {
+      EventLoop.Cancellable timer =
+          loop.schedule(
+              timeout,
+              () ->
+                  future.completeExceptionally(
+                      new YardmasterException(
+                          ErrorCode.TIMEOUT,
+                          "The metadata did not reach the expected state within %d ms"
+                              .formatted(timeout.toMillis()))));
+      future.whenComplete((_, _) -> timer.cancel());
+    }
+    return future;
+  }
+
+  @Override
+  public Optional<LabelStatus> findLabel(long databaseId, String label) {
+    return getHistory().findLabel(databaseId, label);
+  }
+
+  @Override
+  public List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
+    return getHistory().listLabels(databaseId, prefix, limit);
+  }
+
+  @Override
+  public TransactionStatus getTransaction(long txnId) {
+    return getHistory().getTransaction(txnId);
+  }
+
+  private History getHistory() {
+    return stateMachine.getHistory(getImage());
+  }
+}

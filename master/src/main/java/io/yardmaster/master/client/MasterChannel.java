@@ -1,0 +1,122 @@
+package io.yardmaster.master.client;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.MessageLite;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.RpcException;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Delivers idempotent calls to whichever coordinator is master. An unanswered call is sent again as
+ * soon as the master changes, so a paused master costs an election and not a timeout. Thread-safe.
+ */
+public final class MasterChannel implements LeadershipListener {
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(160);
+
+  private final MetadataJournal<?> journal;
+  private final PeerClient peerClient;
+  private final EventLoop loop;
+  private final Set<Call<?, ?>> unansweredCalls =
+      Collections.synchronizedSet(new LinkedHashSet<>());
+
+  /** The caller registers the channel as a listener of {@code journal}. */
+  public MasterChannel(MetadataJournal<?> journal, PeerClient peerClient, EventLoop loop) {
+    this.journal = journal;
+    this.peerClient = peerClient;
+    this.loop = loop;
+  }
+
+  /** Returns the master's answer, or fails with {@code OUTCOME_UNKNOWN} after {@code timeout}. */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
+    Call<Q, R> call = new Call<>(method, request, attemptTimeout);
+    unansweredCalls.add(call);
+    EventLoop.Cancellable timer =
+        loop.schedule(
+            timeout,
+            () ->
+                call.result.completeExceptionally(
+                    new YardmasterException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "No master answered within %d ms; the request may still take effect"
+                            .formatted(timeout.toMillis()))));
+    call.result.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          unansweredCalls.remove(call);
+        });
+    call.sendAttempt(MIN_RETRY_DELAY);
+    return call.result;
+  }
+
+  @Override
+  public void onLeaderChange(Optional<Leader> leader) {
+    if (leader.isPresent()) {
+      loop.execute(
+          () ->
+              new ArrayList<>(unansweredCalls).forEach(call -> call.sendAttempt(MIN_RETRY_DELAY)));
+    }
+  }
+
+  private final class Call<Q extends MessageLite, R extends MessageLite> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final AtomicInteger attemptCount = new AtomicInteger();
+    private final RpcMethod<Q, R> method;
+    private final Q request;
+    private final Duration attemptTimeout;
+
+    Call(RpcMethod<Q, R> method, Q request, Duration attemptTimeout) {
+      this.method = method;
+      this.request = request;
+      this.attemptTimeout = attemptTimeout;
+    }
+
+    void sendAttempt(Duration retryDelay) {
+      Optional<Leader> leader = journal.getLeader();
+      if (result.isDone() || leader.isEmpty()) {
+        return;
+      }
+      int attempt = attemptCount.incrementAndGet();
+      peerClient
+          .call(leader.get().address(), method, request, attemptTimeout)
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  result.complete(reply);
+                } else if (isRetryable(YardmasterException.from(failure))) {
+                  loop.schedule(retryDelay, () -> retryIfLatest(attempt, retryDelay));
+                } else {
+                  result.completeExceptionally(YardmasterException.from(failure));
+                }
+              });
+    }
+
+    private void retryIfLatest(int attempt, Duration retryDelay) {
+      if (attemptCount.get() == attempt) {
+        sendAttempt(Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
+      }
+    }
+
+    /** OVERLOADED is no answer either: an earlier attempt may have taken effect. */
+    private static boolean isRetryable(YardmasterException failure) {
+      return failure.getCause() instanceof RpcException
+          || failure.getCode() == ErrorCode.NOT_MASTER
+          || failure.getCode() == ErrorCode.OVERLOADED;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.master.proto.AdminReply;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.AwaitVisibleRequest;
+import io.yardmaster.master.proto.ClusterStatus;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.rpc.RpcMethod;
+
+/** The calls that the master answers. All are idempotent; any other coordinator says NOT_MASTER. */
+public final class MasterMethods {
+  /** Journals a command, or the commit or abort of a transaction. */
+  public static final RpcMethod<JournalRecord, OutcomeReply> PROPOSE =
+      new RpcMethod<>("master.propose", JournalRecord.parser(), OutcomeReply.parser());
+
+  /** Replies with the transaction's state once it is VISIBLE, or at the timeout. */
+  public static final RpcMethod<AwaitVisibleRequest, TransactionStatus> AWAIT_VISIBLE =
+      new RpcMethod<>(
+          "master.await_visible", AwaitVisibleRequest.parser(), TransactionStatus.parser());
+
+  public static final RpcMethod<CoordinatorStatus, ClusterStatus> HEARTBEAT =
+      new RpcMethod<>("master.heartbeat", CoordinatorStatus.parser(), ClusterStatus.parser());
+
+  public static final RpcMethod<AdminRequest, AdminReply> ADMINISTER =
+      new RpcMethod<>("master.administer", AdminRequest.parser(), AdminReply.parser());
+
+  private MasterMethods() {}
+}

@@ -1,0 +1,92 @@
+package io.yardmaster.master.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.KeyValueStore;
+import io.yardmaster.metadata.history.VersionedStore;
+import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.metadata.snapshot.SnapshotFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+
+/** Applies the journal to this coordinator's image and history store. */
+public final class MetadataStateMachine implements JournalStateMachine<AppliedEntry> {
+  private record Waiter(
+      Predicate<MetadataImage> condition, CompletableFuture<MetadataImage> future) {
+    boolean completeIfSatisfied(MetadataImage image) {
+      try {
+        return future.isDone() || (condition.test(image) && future.complete(image));
+      } catch (RuntimeException e) {
+        return future.completeExceptionally(e);
+      }
+    }
+  }
+
+  private final KeyValueStore store;
+  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private volatile MetadataImage image = MetadataImage.EMPTY;
+
+  public MetadataStateMachine(KeyValueStore store) {
+    this.store = store;
+  }
+
+  public MetadataImage getImage() {
+    return image;
+  }
+
+  /**
+   * Returns the history as of {@code pinnedImage}, which is the current image or an earlier one.
+   */
+  public History getHistory(MetadataImage pinnedImage) {
+    return new History(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
+  }
+
+  /** Returns the first image that satisfies {@code condition}. Complete the future to give up. */
+  CompletableFuture<MetadataImage> awaitImage(Predicate<MetadataImage> condition) {
+    Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+    if (!waiter.completeIfSatisfied(image)) {
+      waiters.add(waiter);
+      // An entry may have been applied between the first check and the insertion.
+      waiter.completeIfSatisfied(image);
+    }
+    return waiter.future();
+  }
+
+  @Override
+  public AppliedEntry apply(long index, long term, ByteBuffer entry) {
+    try {
+      AppliedEntry applied =
+          JournalReplay.applyEntry(image, store, index, term, JournalEntry.parseFrom(entry));
+      publishImage(applied.image());
+      return applied;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Malformed journal entry at index=" + index, e);
+    }
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    MetadataImage capturedImage = image;
+    return directory -> SnapshotFiles.writeSnapshot(directory, capturedImage, store);
+  }
+
+  @Override
+  public void loadSnapshot(Path directory) throws IOException {
+    publishImage(SnapshotFiles.readSnapshot(directory, store));
+  }
+
+  private void publishImage(MetadataImage newImage) {
+    image = newImage;
+    waiters.removeIf(waiter -> waiter.completeIfSatisfied(newImage));
+  }
+}

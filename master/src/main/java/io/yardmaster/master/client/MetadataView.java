@@ -1,0 +1,40 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * This coordinator's copy of the metadata. Thread-safe. Futures may complete on the journal's
+ * threads, so dependent actions must be short.
+ */
+public interface MetadataView {
+  /** Returns the latest local image, which may lag behind the master's. */
+  MetadataImage getImage();
+
+  /** Returns an image that has every change acknowledged before this call (S8). */
+  CompletableFuture<MetadataImage> awaitReadBarrier();
+
+  /**
+   * Returns the first local image that satisfies {@code condition}, or fails with {@code TIMEOUT}.
+   * The condition runs after each journal entry, so it must be cheap.
+   */
+  CompletableFuture<MetadataImage> awaitImage(Predicate<MetadataImage> condition, Duration timeout);
+
+  /**
+   * Looks a label up in the local index, which may lag like {@link #getImage}. A miss is normally
+   * answered by a Bloom filter; a hit on an old label can read the disk.
+   */
+  Optional<LabelStatus> findLabel(long databaseId, String label);
+
+  /** Returns up to {@code limit} labels that start with {@code prefix}, in byte order. */
+  List<LabelStatus> listLabels(long databaseId, String prefix, int limit);
+
+  /** Returns the local state of a transaction, which is {@code UNKNOWN} before its outcome. */
+  TransactionStatus getTransaction(long txnId);
+}

@@ -1,0 +1,162 @@
+package io.yardmaster.master.client;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.AwaitVisibleRequest;
+import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.CommitPrecommitted;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** The {@link MasterClient} over a {@link MasterChannel}. */
+public final class RemoteMasterClient implements MasterClient {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Adding a voter includes the transfer of a snapshot. */
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(10);
+
+  private final MasterChannel channel;
+  private final MetadataView metadata;
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final TxnIdAllocator txnIdAllocator;
+
+  /** {@code random} must be safe for the threads that call this client. */
+  public RemoteMasterClient(
+      String ownAddress,
+      MasterChannel channel,
+      MetadataView metadata,
+      EventLoop loop,
+      RandomGenerator random) {
+    this.channel = channel;
+    this.metadata = metadata;
+    this.loop = loop;
+    this.random = random;
+    txnIdAllocator = new TxnIdAllocator(ownAddress, metadata, this::execute);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(Command command) {
+    byte[] requestId = new byte[16];
+    random.nextBytes(requestId);
+    CommandRecord.Builder record =
+        CommandRecord.newBuilder().setRequestId(ByteString.copyFrom(requestId)).setCommand(command);
+    return propose(JournalRecord.newBuilder().setCommand(record), COMMAND_TIMEOUT)
+        .thenCompose(
+            reply ->
+                metadata
+                    .awaitImage(
+                        image -> image.journalIndex() >= reply.getJournalIndex(), COMMAND_TIMEOUT)
+                    .thenCompose(_ -> awaitReplicasCreated(reply.getOutcome())));
+  }
+
+  @Override
+  public CompletableFuture<Long> allocateTxnId() {
+    return txnIdAllocator.allocateTxnId();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(Commit commit, Duration timeout) {
+    return propose(JournalRecord.newBuilder().setCommit(commit), timeout)
+        .thenApply(OutcomeReply::getOutcome);
+  }
+
+  @Override
+  public CompletableFuture<TransactionStatus> commitPrecommitted(long txnId, Duration timeout) {
+    return propose(
+            JournalRecord.newBuilder()
+                .setCommitPrecommitted(CommitPrecommitted.newBuilder().setTxnId(txnId)),
+            timeout)
+        .thenApply(reply -> reply.getOutcome().getTransaction());
+  }
+
+  @Override
+  public CompletableFuture<TransactionStatus> abort(Abort abort, Duration timeout) {
+    return propose(JournalRecord.newBuilder().setAbort(abort), timeout)
+        .thenApply(reply -> reply.getOutcome().getTransaction());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitVisible(long txnId, Duration timeout) {
+    if (!timeout.isPositive()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    long startNanos = loop.nanoTime();
+    AwaitVisibleRequest request =
+        AwaitVisibleRequest.newBuilder()
+            .setTxnId(txnId)
+            .setTimeoutMillis(ATTEMPT_TIMEOUT.toMillis() / 2)
+            .build();
+    return channel
+        .call(MasterMethods.AWAIT_VISIBLE, request, ATTEMPT_TIMEOUT, timeout)
+        .thenCompose(
+            status ->
+                status.getState() == TransactionState.VISIBLE
+                    ? CompletableFuture.completedFuture(true)
+                    : awaitVisible(txnId, timeout.minusNanos(loop.nanoTime() - startNanos)))
+        .exceptionally(_ -> false);
+  }
+
+  @Override
+  public CompletableFuture<Void> administer(AdminRequest request) {
+    return metadata
+        .awaitReadBarrier()
+        .thenCompose(
+            image ->
+                channel.call(
+                    MasterMethods.ADMINISTER,
+                    request.toBuilder().setRequestEpoch(image.epoch()).build(),
+                    ADMIN_TIMEOUT,
+                    ADMIN_TIMEOUT))
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<OutcomeReply> propose(JournalRecord.Builder record, Duration timeout) {
+    return channel
+        .call(MasterMethods.PROPOSE, record.build(), ATTEMPT_TIMEOUT, timeout)
+        .thenApply(
+            reply -> {
+              Outcome outcome = reply.getOutcome();
+              if (!outcome.getErrorCode().isEmpty()) {
+                throw new YardmasterException(
+                    ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
+              }
+              return reply;
+            });
+  }
+
+  private CompletableFuture<Outcome> awaitReplicasCreated(Outcome outcome) {
+    Predicate<MetadataImage> areAllCreated =
+        image ->
+            outcome.getPartitionIdsList().stream()
+                .map(image.partitions()::get)
+                .allMatch(partition -> partition == null || partition.created());
+    return metadata
+        .awaitImage(areAllCreated, COMMAND_TIMEOUT)
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw new YardmasterException(
+                    ErrorCode.REPLICA_UNAVAILABLE,
+                    "The partitions are in the catalog, but too few backends have created their replicas. They take loads once the backends return",
+                    failure);
+              }
+              return outcome;
+            });
+  }
+}

@@ -1,0 +1,153 @@
+package io.yardmaster.master.member;
+
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.MemberRole;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.JournalRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the coordinators, closes the id blocks of silent ones, and changes who votes and leads.
+ */
+public final class CoordinatorMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(CoordinatorMonitor.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LIVENESS_TIMEOUT = Duration.ofMillis(1500);
+
+  /** Outlasts the moment at which another coordinator is first to see restarted nodes. */
+  private static final int CHECKS_UNTIL_HANDOVER = 3;
+
+  private record Heartbeat(CoordinatorStatus status, long receivedNanos) {}
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final MetadataJournal<?> journal;
+  private final String ownAddress;
+  private final Duration idBlockTimeout;
+  private final long startNanos;
+  private final Map<String, Heartbeat> heartbeats = new TreeMap<>();
+  private int isolatedCheckCount;
+
+  public CoordinatorMonitor(Term term, NodeMonitor nodes) {
+    this.term = term;
+    this.nodes = nodes;
+    journal = term.getEnvironment().journal();
+    ownAddress = term.getSetting(CoordinatorSettings.RPC_ADDRESS);
+    idBlockTimeout = term.getSetting(MasterSettings.ID_BLOCK_TIMEOUT);
+    startNanos = term.nanoTime();
+  }
+
+  public void start() {
+    term.scheduleRepeatedly(CHECK_INTERVAL, this::closeIdBlocksOfSilentCoordinators);
+    term.scheduleRepeatedly(CHECK_INTERVAL, this::handOverIfIsolated);
+  }
+
+  public void recordHeartbeat(CoordinatorStatus status) {
+    heartbeats.put(status.getRpcAddress(), new Heartbeat(status, term.nanoTime()));
+  }
+
+  /** Lists the journal's members, voters first. */
+  public List<CoordinatorStatus> listStatuses() {
+    Membership membership = journal.getMembership();
+    return Stream.concat(membership.voters().stream(), membership.observers().stream())
+        .map(this::getStatus)
+        .toList();
+  }
+
+  public CompletableFuture<?> changeMembership(AdminRequest request) {
+    return switch (request.getKindCase()) {
+      case ADD_VOTER -> journal.addMember(request.getAddVoter(), MemberRole.VOTER);
+      case ADD_OBSERVER -> journal.addMember(request.getAddObserver(), MemberRole.OBSERVER);
+      case REMOVE_COORDINATOR -> removeCoordinator(request.getRemoveCoordinator());
+      case TRANSFER_MASTER ->
+          transferMaster(request.getTransferMaster(), request.getRequestEpoch());
+      default ->
+          throw new YardmasterException(
+              ErrorCode.INVALID_ARGUMENT, request.getKindCase() + " is no membership change");
+    };
+  }
+
+  private CompletableFuture<?> removeCoordinator(String address) {
+    if (!address.equals(ownAddress)) {
+      return journal.removeMember(address);
+    }
+    // The caller repeats the request at the next master.
+    return journal
+        .transferLeadership(Optional.empty())
+        .thenRun(
+            () -> {
+              throw new YardmasterException(ErrorCode.NOT_MASTER, "The master has handed over");
+            });
+  }
+
+  /** The caller repeats the request at the new master, which must not hand over again. */
+  private CompletableFuture<?> transferMaster(String targetAddress, long requestEpoch) {
+    boolean isDone =
+        targetAddress.isEmpty()
+            ? term.getImage().epoch() > requestEpoch
+            : targetAddress.equals(ownAddress);
+    return isDone
+        ? CompletableFuture.completedFuture(true)
+        : journal.transferLeadership(
+            Optional.of(targetAddress).filter(address -> !address.isEmpty()));
+  }
+
+  private CoordinatorStatus getStatus(String address) {
+    Heartbeat heartbeat = heartbeats.get(address);
+    return heartbeat == null
+        ? CoordinatorStatus.newBuilder().setRpcAddress(address).build()
+        : heartbeat.status().toBuilder()
+            .setAlive(!term.hasElapsed(LIVENESS_TIMEOUT, heartbeat.receivedNanos()))
+            .build();
+  }
+
+  private void closeIdBlocksOfSilentCoordinators() {
+    for (IdBlock block : term.getImage().idBlocks().values()) {
+      Heartbeat heartbeat = heartbeats.get(block.getCoordinatorAddress());
+      if (term.hasElapsed(
+          idBlockTimeout, heartbeat == null ? startNanos : heartbeat.receivedNanos())) {
+        term.propose(JournalRecord.newBuilder().setCloseIdBlock(block), _ -> {});
+      }
+    }
+  }
+
+  /** Hands over only to a voter that reaches the nodes, so an outage of the nodes elects nobody. */
+  private void handOverIfIsolated() {
+    List<NodeStatus> statuses = nodes.listStatuses();
+    boolean areMostNodesDead =
+        statuses.stream().filter(NodeStatus::getAlive).count() * 2 < statuses.size();
+    Optional<String> successor =
+        journal.getMembership().voters().stream()
+            .filter(
+                address ->
+                    !address.equals(ownAddress)
+                        && getStatus(address).getAlive()
+                        && getStatus(address).getReachesDeadNodes())
+            .findFirst();
+    isolatedCheckCount = areMostNodesDead && successor.isPresent() ? isolatedCheckCount + 1 : 0;
+    if (isolatedCheckCount == CHECKS_UNTIL_HANDOVER) {
+      isolatedCheckCount = 0;
+      logger.warn(
+          "Most nodes are unreachable from this master; handing over to {}",
+          successor.orElseThrow());
+      journal.transferLeadership(successor);
+    }
+  }
+}

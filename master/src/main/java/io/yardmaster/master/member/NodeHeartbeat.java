@@ -1,0 +1,141 @@
+package io.yardmaster.master.member;
+
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.RegisterNode;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.protocol.HeartbeatRequest;
+import io.yardmaster.protocol.NodeInfo;
+import io.yardmaster.protocol.Reply;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells one node the epoch, registers each of its processes (S3), and tracks whether it is alive.
+ */
+final class NodeHeartbeat {
+  private static final Logger logger = LoggerFactory.getLogger(NodeHeartbeat.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int FAILURES_UNTIL_DEAD = 2;
+
+  private final Term term;
+  private final long nodeId;
+  private final Runnable recoveryListener;
+  private final Duration interval;
+  private final Duration timeout;
+  private NodeStatus status;
+  private int failureCount;
+  private long lastAcceptedNanos;
+
+  NodeHeartbeat(Term term, long nodeId, Runnable recoveryListener) {
+    this.term = term;
+    this.nodeId = nodeId;
+    this.recoveryListener = recoveryListener;
+    interval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
+    timeout = term.getSetting(MasterSettings.HEARTBEAT_TIMEOUT);
+    lastAcceptedNanos = term.nanoTime();
+    // A new master presumes that known nodes are alive, so that a failover refuses no load.
+    boolean wasRegistered = !term.getImage().getNode(nodeId).getIncarnationId().isEmpty();
+    status = NodeStatus.newBuilder().setNodeId(nodeId).setAlive(wasRegistered).build();
+  }
+
+  NodeStatus getStatus() {
+    return status;
+  }
+
+  boolean isDeadFor(Duration duration) {
+    return !status.getAlive() && term.hasElapsed(duration, lastAcceptedNanos);
+  }
+
+  void sendHeartbeat() {
+    MetadataImage image = term.getImage();
+    StorageNode node = image.nodes().get(nodeId);
+    if (node == null) {
+      term.clearAlert(getAlertKey());
+      return;
+    }
+    HeartbeatRequest.Builder heartbeat =
+        HeartbeatRequest.newBuilder()
+            .setIncarnationId(node.getIncarnationId())
+            .setMasterAddress(image.cluster().getMasterAddress());
+    term.callNode(term.newRequest(nodeId).setHeartbeat(heartbeat), timeout, this::handleReply);
+  }
+
+  private void handleReply(Reply reply) {
+    NodeInfo info = reply.getHeartbeat().getNodeInfo();
+    switch (reply.getStatus()) {
+      case OK -> recordSuccess(info);
+      case NOT_REGISTERED -> registerProcess(info);
+      case STATUS_UNSPECIFIED -> recordFailure(reply.getMessage());
+      default -> {
+        String error = reply.getStatus() + ": " + reply.getMessage();
+        // If this master is current, the node belongs to another one and stays unused (S1).
+        term.confirmLeadership(
+            () ->
+                term.raiseAlert(
+                    getAlertKey(),
+                    "nodeId=%d refuses this master with %s".formatted(nodeId, error)));
+        recordFailure(error);
+      }
+    }
+  }
+
+  private void registerProcess(NodeInfo info) {
+    RegisterNode.Builder record =
+        RegisterNode.newBuilder()
+            .setNodeId(nodeId)
+            .setStoreId(info.getStoreId())
+            .setIncarnationId(info.getIncarnationId());
+    term.propose(
+        JournalRecord.newBuilder().setRegisterNode(record),
+        outcome -> {
+          if (Term.isAccepted(outcome)) {
+            sendHeartbeat();
+          } else {
+            recordFailure(outcome.getErrorMessage());
+          }
+        });
+  }
+
+  private void recordSuccess(NodeInfo info) {
+    boolean wasDead = failureCount >= FAILURES_UNTIL_DEAD;
+    failureCount = 0;
+    lastAcceptedNanos = term.nanoTime();
+    status =
+        NodeStatus.newBuilder()
+            .setNodeId(nodeId)
+            .setAlive(true)
+            .setDiskTotalBytes(info.getDiskTotalBytes())
+            .setDiskAvailableBytes(info.getDiskAvailableBytes())
+            .setReplicaCount(info.getReplicaCount())
+            .setHighestRowsetCount(info.getHighestRowsetCount())
+            .setStartTimeMillis(info.getStartTimeMillis())
+            .setLastHeartbeatMillis(term.currentTimeMillis())
+            .build();
+    term.schedule(interval, this::sendHeartbeat);
+    term.clearAlert(getAlertKey());
+    if (wasDead) {
+      logger.info("nodeId={} is alive again", nodeId);
+      recoveryListener.run();
+    }
+  }
+
+  private void recordFailure(String error) {
+    failureCount++;
+    if (failureCount == FAILURES_UNTIL_DEAD) {
+      logger.warn("nodeId={} is dead: {}", nodeId, error);
+    }
+    if (failureCount >= FAILURES_UNTIL_DEAD) {
+      status = status.toBuilder().setAlive(false).setError(error).build();
+    }
+    term.schedule(RETRY_DELAY, this::sendHeartbeat);
+  }
+
+  private String getAlertKey() {
+    return "refusing node " + nodeId;
+  }
+}

@@ -1,0 +1,67 @@
+package io.yardmaster.master.member;
+
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/** Keeps a {@link NodeHeartbeat} running for each node of the image. */
+public final class NodeMonitor {
+  private final Term term;
+  private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
+  private final Duration gracePeriod;
+  private LongConsumer recoveryListener = _ -> {};
+
+  public NodeMonitor(Term term) {
+    this.term = term;
+    gracePeriod = term.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+  }
+
+  /** Starts the heartbeats. {@code listener} gets the id of each dead node that answers again. */
+  public void start(LongConsumer listener) {
+    recoveryListener = listener;
+    updateNodes();
+  }
+
+  /** Follows the image after nodes were added or dropped. */
+  public void updateNodes() {
+    Set<Long> nodeIds = term.getImage().nodes().keySet();
+    heartbeats.keySet().retainAll(nodeIds);
+    for (long nodeId : nodeIds) {
+      if (!heartbeats.containsKey(nodeId)) {
+        NodeHeartbeat heartbeat =
+            new NodeHeartbeat(term, nodeId, () -> recoveryListener.accept(nodeId));
+        heartbeats.put(nodeId, heartbeat);
+        heartbeat.sendHeartbeat();
+      }
+    }
+  }
+
+  public NodeStatus getStatus(long nodeId) {
+    NodeHeartbeat heartbeat = heartbeats.get(nodeId);
+    return heartbeat == null ? NodeStatus.getDefaultInstance() : heartbeat.getStatus();
+  }
+
+  public List<NodeStatus> listStatuses() {
+    return heartbeats.values().stream().map(NodeHeartbeat::getStatus).toList();
+  }
+
+  public boolean isAlive(long nodeId) {
+    return getStatus(nodeId).getAlive();
+  }
+
+  /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
+  public boolean isLeaving(long nodeId) {
+    StorageNode node = term.getImage().nodes().get(nodeId);
+    NodeHeartbeat heartbeat = heartbeats.get(nodeId);
+    return node == null
+        || node.getDecommissioning()
+        || (heartbeat != null && heartbeat.isDeadFor(gracePeriod));
+  }
+}

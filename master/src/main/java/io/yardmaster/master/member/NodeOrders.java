@@ -1,0 +1,129 @@
+package io.yardmaster.master.member;
+
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.AbortTransactionsRequest;
+import io.yardmaster.protocol.CreateReplicasRequest;
+import io.yardmaster.protocol.DropReplicasRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.PublishVersionsRequest;
+import io.yardmaster.protocol.ReplicaDefinition;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Schema;
+import io.yardmaster.protocol.SetCompactionLimitsRequest;
+import io.yardmaster.protocol.TransactionVersions;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Sends the orders that several components need. Callers derive them from committed state (S2). An
+ * order without a callback is not retried: if it is lost, the node's next report causes it again.
+ */
+public final class NodeOrders {
+  /** Covers an fsync on a busy node. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration COMPACTION_LIMIT_DELAY = Duration.ofMillis(500);
+
+  private final Term term;
+  private final Long2ObjectMap<Long2LongMap> unsentLimitsByNode = new Long2ObjectOpenHashMap<>();
+
+  public NodeOrders(Term term) {
+    this.term = term;
+  }
+
+  public static ReplicaDefinition defineReplica(
+      Partition partition, int bucket, long replicaId, Schema schema) {
+    return ReplicaDefinition.newBuilder()
+        .setTableId(partition.tableId())
+        .setPartitionId(partition.id())
+        .setTabletId(partition.layout().getTabletId(bucket))
+        .setReplicaId(replicaId)
+        .setSchema(schema)
+        .build();
+  }
+
+  /** Returns the publish order of a committed transaction. */
+  public static TransactionVersions toVersions(TransactionStatus transaction) {
+    TransactionVersions.Builder versions =
+        TransactionVersions.newBuilder().setTxnId(transaction.getTxnId());
+    for (PartitionWrite write : transaction.getPartitionsList()) {
+      versions
+          .addPartitionsBuilder()
+          .setPartitionId(write.getPartitionId())
+          .setVersion(write.getVersion());
+    }
+    return versions.build();
+  }
+
+  public void createReplicas(
+      long nodeId, List<ReplicaDefinition> replicas, Consumer<Reply> callback) {
+    term.callNode(
+        term.newRequest(nodeId)
+            .setCreateReplicas(CreateReplicasRequest.newBuilder().addAllReplicas(replicas)),
+        CREATE_TIMEOUT,
+        callback);
+  }
+
+  public void dropReplicas(long nodeId, List<ReplicaInfo> replicas, Consumer<Reply> callback) {
+    DropReplicasRequest.Builder order = DropReplicasRequest.newBuilder();
+    replicas.forEach(
+        replica ->
+            order
+                .addReplicasBuilder()
+                .setTabletId(replica.getTabletId())
+                .setReplicaId(replica.getReplicaId()));
+    term.callNode(term.newRequest(nodeId).setDropReplicas(order), CREATE_TIMEOUT, callback);
+  }
+
+  public void publishVersions(
+      long nodeId, List<TransactionVersions> transactions, Consumer<Reply> callback) {
+    term.callNode(
+        term.newRequest(nodeId)
+            .setPublishVersions(
+                PublishVersionsRequest.newBuilder().addAllTransactions(transactions)),
+        TIMEOUT,
+        callback);
+  }
+
+  public void abortTransactions(long nodeId, List<Long> txnIds) {
+    term.callNode(
+        term.newRequest(nodeId)
+            .setAbortTransactions(AbortTransactionsRequest.newBuilder().addAllTxnIds(txnIds)),
+        TIMEOUT,
+        _ -> {});
+  }
+
+  public void getReplicas(
+      long nodeId, GetReplicasRequest.Builder request, Consumer<Reply> callback) {
+    term.callNode(term.newRequest(nodeId).setGetReplicas(request), TIMEOUT, callback);
+  }
+
+  /** Lets a node compact up to the visible version. No load waits for it, so limits are batched. */
+  public void raiseCompactionLimit(long nodeId, Partition partition) {
+    Long2LongMap limits = unsentLimitsByNode.get(nodeId);
+    if (limits == null) {
+      limits = new Long2LongOpenHashMap();
+      unsentLimitsByNode.put(nodeId, limits);
+      term.schedule(COMPACTION_LIMIT_DELAY, () -> sendCompactionLimits(nodeId));
+    }
+    limits.put(partition.id(), partition.visibleVersion());
+  }
+
+  private void sendCompactionLimits(long nodeId) {
+    SetCompactionLimitsRequest.Builder order = SetCompactionLimitsRequest.newBuilder();
+    for (Long2LongMap.Entry limit : unsentLimitsByNode.remove(nodeId).long2LongEntrySet()) {
+      order.addLimitsBuilder().setPartitionId(limit.getLongKey()).setVersion(limit.getLongValue());
+    }
+    term.callNode(term.newRequest(nodeId).setSetCompactionLimits(order), TIMEOUT, _ -> {});
+  }
+}

@@ -1,0 +1,105 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Scans the image off the event loop for what no report shows: unfinished replica changes, replicas
+ * on nodes that are leaving, and imbalance. It drops decommissioned nodes once empty.
+ */
+public final class ClusterSurveyor {
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+  private record Survey(
+      List<TabletKey> misplacedTablets, Long2IntOpenHashMap replicaCounts, List<Move> moves) {}
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final ReplicaPlacer placer;
+  private final RepairScheduler repairs;
+
+  public ClusterSurveyor(
+      Term term, NodeMonitor nodes, ReplicaPlacer placer, RepairScheduler repairs) {
+    this.term = term;
+    this.nodes = nodes;
+    this.placer = placer;
+    this.repairs = repairs;
+  }
+
+  public void start() {
+    MetadataImage image = term.getImage();
+    long startNanos = term.nanoTime();
+    LongSet leavingNodeIds =
+        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isLeaving).toList());
+    Optional<Rebalancer> rebalancer =
+        Optional.of(
+                new Rebalancer(image, placer.listCandidates(true), placer.listCandidates(false)))
+            .filter(_ -> repairs.acceptsMoves());
+    term.computeInBackground(
+        () -> surveyImage(image, leavingNodeIds, rebalancer),
+        survey -> {
+          placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
+          survey
+              .misplacedTablets()
+              .forEach(tablet -> repairs.checkTablet(tablet.partitionId(), tablet.bucket()));
+          repairs.moveReplicas(survey.moves());
+          dropDecommissionedNodes(survey.replicaCounts());
+          term.schedule(INTERVAL, this::start);
+        });
+  }
+
+  private static Survey surveyImage(
+      MetadataImage image, LongSet leavingNodeIds, Optional<Rebalancer> rebalancer) {
+    List<TabletKey> misplacedTablets = new ArrayList<>();
+    for (Partition partition : image.partitions().values()) {
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        if (isMisplaced(partition.layout(), bucket, leavingNodeIds)) {
+          misplacedTablets.add(new TabletKey(partition.id(), bucket));
+        }
+      }
+    }
+    Long2IntOpenHashMap replicaCounts = ReplicaPlacer.countReplicas(image);
+    return new Survey(
+        misplacedTablets,
+        replicaCounts,
+        rebalancer.map(planner -> planner.planMoves(replicaCounts)).orElse(List.of()));
+  }
+
+  private static boolean isMisplaced(TabletLayout layout, int bucket, LongSet leavingNodeIds) {
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      if (!layout.isVoting(slot) || leavingNodeIds.contains(layout.getNodeId(slot))) {
+        return true;
+      }
+    }
+    return layout.getEndSlot(bucket) - layout.getFirstSlot(bucket) != layout.getReplicationFactor();
+  }
+
+  private void dropDecommissionedNodes(Long2IntMap replicaCounts) {
+    for (StorageNode node : term.getImage().nodes().values()) {
+      if (node.getDecommissioning() && replicaCounts.get(node.getId()) == 0) {
+        Command.Builder command =
+            Command.newBuilder()
+                .setDropNodes(Command.DropNodes.newBuilder().addAddresses(node.getAddress()));
+        term.propose(
+            JournalRecord.newBuilder().setCommand(CommandRecord.newBuilder().setCommand(command)),
+            _ -> nodes.updateNodes());
+      }
+    }
+  }
+}

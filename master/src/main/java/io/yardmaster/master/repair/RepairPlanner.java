@@ -1,0 +1,212 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.placement.FailureDomains;
+import io.yardmaster.master.repair.RepairStep.Add;
+import io.yardmaster.master.repair.RepairStep.Clone;
+import io.yardmaster.master.repair.RepairStep.Create;
+import io.yardmaster.master.repair.RepairStep.Demote;
+import io.yardmaster.master.repair.RepairStep.DropRetired;
+import io.yardmaster.master.repair.RepairStep.Finish;
+import io.yardmaster.master.repair.RepairStep.Promote;
+import io.yardmaster.master.repair.RepairStep.Publish;
+import io.yardmaster.master.repair.RepairStep.Quarantine;
+import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.ReportDivergence;
+import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.TransactionVersions;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Chooses the cheapest step that brings one tablet closer to its full set of current replicas:
+ * publish again, then clone, then a new replica. It has no side effects, and replay checks each
+ * change of replicas again.
+ *
+ * @param targetVersion what voting replicas must reach. It is fixed for one repair, which would
+ *     otherwise chase the publishes in flight for ever.
+ */
+record RepairPlanner(
+    History history,
+    Partition partition,
+    Tablet tablet,
+    TabletObservation observation,
+    long targetVersion,
+    NodeView nodes) {
+  /** The planner's view of the nodes. */
+  interface NodeView {
+    boolean isAlive(long nodeId);
+
+    /** Returns whether this tablet's replica should leave the node. */
+    boolean isLeaving(long nodeId);
+
+    Optional<StorageNode> chooseNode(Tablet tablet);
+  }
+
+  RepairStep planStep() {
+    return findStep(this::findDivergence)
+        .or(() -> findStep(this::findQuarantine))
+        .or(() -> findStep(this::findCreation))
+        .or(() -> findStep(this::findMissedPublish))
+        .or(() -> findStep(this::findPromotion))
+        .or(() -> findStep(this::findClone))
+        .or(() -> findStep(this::findSilentNode))
+        .or(this::findMembershipChange)
+        .orElseGet(Finish::new);
+  }
+
+  private Optional<RepairStep> findStep(Function<Replica, Optional<RepairStep>> rule) {
+    return tablet.replicas().stream()
+        .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
+        .flatMap(replica -> rule.apply(replica).stream())
+        .findFirst();
+  }
+
+  private Optional<RepairStep> findDivergence(Replica replica) {
+    return observation
+        .findInfo(replica)
+        .filter(info -> info.getMaxVersion() > partition.committedVersion())
+        .map(info -> new ReportDivergence(replica, info.getMaxVersion()));
+  }
+
+  private Optional<RepairStep> findQuarantine(Replica replica) {
+    return observation
+        .findInfo(replica)
+        .filter(ReplicaInfo::getCorrupt)
+        .map(_ -> new Quarantine(replica));
+  }
+
+  private Optional<RepairStep> findCreation(Replica replica) {
+    if (!observation.isMissing(replica)) {
+      return Optional.empty();
+    }
+    if (replica.isVoting() && partition.committedVersion() > Partition.INITIAL_VERSION) {
+      return Optional.of(new Demote(replica));
+    }
+    Optional<ReplicaInfo> occupant = observation.findOccupant(replica);
+    if (occupant.isEmpty()) {
+      return Optional.of(new Create(replica));
+    }
+    return Optional.of(
+        history.isReplicaRetired(occupant.get())
+            ? new DropRetired(replica.nodeId(), occupant.get())
+            : new Remove(replica));
+  }
+
+  private Optional<RepairStep> findMissedPublish(Replica replica) {
+    if (!isBehind(replica)) {
+      return Optional.empty();
+    }
+    List<TransactionVersions> transactions =
+        observation.findInfo(replica).stream()
+            .flatMap(info -> info.getStagedTxnIdsList().stream())
+            .map(history::getTransaction)
+            .filter(
+                status ->
+                    status.getState() == TransactionState.COMMITTED
+                        || status.getState() == TransactionState.VISIBLE)
+            .map(NodeOrders::toVersions)
+            // Later versions are in flight, and there is always one under continuous load.
+            .filter(
+                order ->
+                    order.getPartitionsList().stream()
+                        .anyMatch(
+                            item ->
+                                item.getPartitionId() == partition.id()
+                                    && item.getVersion() <= targetVersion))
+            .toList();
+    return transactions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Publish(replica, transactions));
+  }
+
+  private Optional<RepairStep> findPromotion(Replica replica) {
+    return !replica.isVoting() && !isBehind(replica)
+        ? Optional.of(new Promote(replica))
+        : Optional.empty();
+  }
+
+  private Optional<RepairStep> findClone(Replica replica) {
+    if (observation.findInfo(replica).isEmpty() || !isBehind(replica)) {
+      return Optional.empty();
+    }
+    return tablet.replicas().stream()
+        .filter(source -> source.state() != ReplicaState.QUARANTINED)
+        .max(Comparator.comparingLong(observation::getContiguousVersion))
+        .filter(
+            source ->
+                observation.getContiguousVersion(source)
+                    > observation.getContiguousVersion(replica))
+        .map(source -> new Clone(replica, source, observation.getContiguousVersion(source)));
+  }
+
+  private Optional<RepairStep> findSilentNode(Replica replica) {
+    boolean isSilent =
+        nodes.isAlive(replica.nodeId()) && !observation.answers().containsKey(replica.nodeId());
+    return isSilent ? Optional.of(new RetryLater()) : Optional.empty();
+  }
+
+  private Optional<RepairStep> findMembershipChange() {
+    List<Replica> voters = tablet.getVoters();
+    int replicationFactor = partition.layout().getReplicationFactor();
+    if (voters.size() > replicationFactor) {
+      return Optional.of(new Remove(Collections.max(voters, getRemovalOrder())));
+    }
+    if (voters.stream()
+        .allMatch(voter -> observation.getContiguousVersion(voter) < getObservedVisibleVersion())) {
+      // Without a source, a new replica could not catch up, and any other may be the last copy.
+      return Optional.empty();
+    }
+    List<Replica> catchingUp = listReplicas(ReplicaState.CATCHING_UP);
+    if (!catchingUp.isEmpty()) {
+      return catchingUp.stream()
+          .filter(replica -> nodes.isLeaving(replica.nodeId()))
+          .findFirst()
+          .map(Remove::new);
+    }
+    boolean needsReplica =
+        voters.stream().filter(voter -> !nodes.isLeaving(voter.nodeId())).count()
+            < replicationFactor;
+    Optional<StorageNode> newNode = needsReplica ? nodes.chooseNode(tablet) : Optional.empty();
+    // A quarantined replica goes once it is replaced, or when only its node can take the new one.
+    return newNode.isPresent()
+        ? Optional.of(new Add(newNode.get().getId()))
+        : listReplicas(ReplicaState.QUARANTINED).stream().findFirst().map(Remove::new);
+  }
+
+  /** Sorts the voter that is most dispensable last. */
+  private Comparator<Replica> getRemovalOrder() {
+    MetadataImage image = history.image();
+    List<StorageNode> voterNodes =
+        tablet.getVoters().stream().map(voter -> image.getNode(voter.nodeId())).toList();
+    return Comparator.comparing((Replica voter) -> nodes.isLeaving(voter.nodeId()))
+        .thenComparing(voter -> !nodes.isAlive(voter.nodeId()))
+        .thenComparingInt(
+            voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes));
+  }
+
+  private boolean isBehind(Replica replica) {
+    return observation.getContiguousVersion(replica)
+        < (replica.isVoting() ? targetVersion : getObservedVisibleVersion());
+  }
+
+  private long getObservedVisibleVersion() {
+    return observation.image().getPartition(partition.id()).visibleVersion();
+  }
+
+  private List<Replica> listReplicas(ReplicaState state) {
+    return tablet.replicas().stream().filter(replica -> replica.state() == state).toList();
+  }
+}

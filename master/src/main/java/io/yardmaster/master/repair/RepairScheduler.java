@@ -1,0 +1,220 @@
+package io.yardmaster.master.repair;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Sets;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.protocol.ReplicaResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a bounded number of {@link TabletRepair}s, at most one per tablet. Tablets that are closest
+ * to losing their majority go first, and rebalancing moves go last.
+ */
+public final class RepairScheduler {
+  private static final Logger logger = LoggerFactory.getLogger(RepairScheduler.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private enum Priority {
+    /** Loads wait for the partition, or the tablet has no live majority. */
+    BLOCKED,
+    /** One more failure would cost the tablet its majority. */
+    AT_RISK,
+    NORMAL
+  }
+
+  private final Term term;
+  private final RepairContext context;
+  private final int maxConcurrentRepairs;
+  private final int maxConcurrentMoves;
+
+  // A tablet can be in several queues; only its first turn counts.
+  private final Map<Priority, SequencedSet<TabletKey>> queues = new EnumMap<>(Priority.class);
+  private final Set<TabletKey> requestedTablets = new HashSet<>();
+  private final Queue<Move> queuedMoves = new ArrayDeque<>();
+
+  /** The tablets that are being repaired, or that wait for their retry. */
+  private final Set<TabletKey> activeTablets = new HashSet<>();
+
+  private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
+  private int runningCount;
+  private int runningMoveCount;
+
+  public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
+    this.term = term;
+    context =
+        new RepairContext(
+            term,
+            nodes,
+            placer,
+            orders,
+            new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
+            HashMultimap.create());
+    maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
+    maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
+  }
+
+  /** Observes a tablet's replicas some time after this call, and repairs what is wrong. */
+  public void checkTablet(long partitionId, int bucket) {
+    TabletKey key = new TabletKey(partitionId, bucket);
+    Partition partition = term.getImage().partitions().get(partitionId);
+    if (partition == null) {
+      requestedTablets.remove(key);
+      return;
+    }
+    requestedTablets.add(key);
+    if (!activeTablets.contains(key)) {
+      queues.computeIfAbsent(getPriority(partition, bucket), _ -> new LinkedHashSet<>()).add(key);
+      startRepairs();
+    }
+  }
+
+  public void checkTable(long tableId) {
+    for (PartitionIndex.Entry partition :
+        term.getImage().catalog().getTable(tableId).partitions().getEntries()) {
+      IntStream.range(0, partition.definition().getBucketCount())
+          .forEach(bucket -> checkTablet(partition.id(), bucket));
+    }
+  }
+
+  /** Stops using a replica that answered {@code VERSION_CONFLICT}, if it is in the partition. */
+  public void quarantineReplica(long partitionId, ReplicaResult conflict) {
+    Partition partition = term.getImage().partitions().get(partitionId);
+    int bucket = partition == null ? -1 : partition.layout().findBucket(conflict.getTabletId());
+    if (bucket >= 0) {
+      logger.warn("Quarantining replicaId={}: {}", conflict.getReplicaId(), conflict.getMessage());
+      ReplicaChange.Builder change =
+          ReplicaChange.newBuilder()
+              .setPartitionId(partitionId)
+              .setBucket(bucket)
+              .setQuarantineReplicaId(conflict.getReplicaId());
+      term.propose(
+          JournalRecord.newBuilder().setReplicaChange(change),
+          _ -> checkTablet(partitionId, bucket));
+    }
+  }
+
+  /** Returns whether a replica of the partition has a version that the journal never committed. */
+  public boolean isDiverged(long partitionId) {
+    return context.divergedBuckets().containsKey(partitionId);
+  }
+
+  public RepairStatus getStatus() {
+    int waitingCount =
+        requestedTablets.size() - Sets.intersection(activeTablets, requestedTablets).size();
+    return RepairStatus.newBuilder()
+        .setPendingTabletCount(waitingCount + activeTablets.size() + queuedMoves.size())
+        .setRunningCloneCount(context.cloneLimiter().getRunningCount())
+        .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
+        .build();
+  }
+
+  boolean acceptsMoves() {
+    return maxConcurrentMoves > 0 && queuedMoves.isEmpty() && runningMoveCount == 0;
+  }
+
+  void moveReplicas(List<Move> moves) {
+    queuedMoves.addAll(moves);
+    startRepairs();
+  }
+
+  private Priority getPriority(Partition partition, int bucket) {
+    TabletLayout layout = partition.layout();
+    long liveCount =
+        layout.getTablet(bucket).getVoters().stream()
+            .filter(voter -> context.nodes().isAlive(voter.nodeId()))
+            .count();
+    if (liveCount < layout.getMajority(bucket)
+        || partition.committedVersion() > partition.visibleVersion()) {
+      return Priority.BLOCKED;
+    }
+    return liveCount == layout.getMajority(bucket) ? Priority.AT_RISK : Priority.NORMAL;
+  }
+
+  private void startRepairs() {
+    queues.forEach(
+        (priority, queue) -> {
+          // Long clones may fill the ordinary slots, and must not keep loads waiting.
+          int limit =
+              priority == Priority.BLOCKED ? 2 * maxConcurrentRepairs : maxConcurrentRepairs;
+          while (runningCount < limit && !queue.isEmpty()) {
+            TabletKey key = queue.removeFirst();
+            if (!activeTablets.contains(key) && requestedTablets.remove(key)) {
+              startRepair(key, null);
+            }
+          }
+        });
+    while (runningCount < maxConcurrentRepairs
+        && runningMoveCount < maxConcurrentMoves
+        && !queuedMoves.isEmpty()) {
+      Move move = queuedMoves.remove();
+      if (!activeTablets.contains(move.tablet())) {
+        runningMoveCount++;
+        startRepair(move.tablet(), move);
+      }
+    }
+  }
+
+  private void startRepair(TabletKey key, @Nullable Move move) {
+    activeTablets.add(key);
+    runningCount++;
+    TabletRepair repair =
+        new TabletRepair(
+            context,
+            key,
+            move,
+            cloneTimeoutCounts.getOrDefault(key, 0),
+            result -> {
+              runningCount--;
+              if (move != null) {
+                runningMoveCount--;
+              }
+              finishRepair(key, result);
+              startRepairs();
+            });
+    term.execute(repair::observeReplicas);
+  }
+
+  private void finishRepair(TabletKey key, TabletRepair.Result result) {
+    if (result == TabletRepair.Result.FINISHED) {
+      cloneTimeoutCounts.remove(key);
+      deactivateTablet(key);
+      return;
+    }
+    if (result == TabletRepair.Result.CLONE_TIMED_OUT) {
+      cloneTimeoutCounts.merge(key, 1, Integer::sum);
+    }
+    requestedTablets.add(key);
+    term.schedule(RETRY_DELAY, () -> deactivateTablet(key));
+  }
+
+  private void deactivateTablet(TabletKey key) {
+    activeTablets.remove(key);
+    if (requestedTablets.contains(key)) {
+      checkTablet(key.partitionId(), key.bucket());
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.TransactionVersions;
+import java.util.List;
+
+/** The next thing to do for one tablet. */
+sealed interface RepairStep {
+  /** Nothing can be improved now. */
+  record Finish() implements RepairStep {}
+
+  /** A node that should have answered has not. */
+  record RetryLater() implements RepairStep {}
+
+  /**
+   * A replica has a version that the journal never committed. Only an operator may decide (S10).
+   */
+  record ReportDivergence(Replica replica, long maxVersion) implements RepairStep {}
+
+  /** Frees the tablet's place on a node, which still holds an earlier replica of it (R1). */
+  record DropRetired(long nodeId, ReplicaInfo retiredReplica) implements RepairStep {}
+
+  record Create(Replica replica) implements RepairStep {}
+
+  record Publish(Replica replica, List<TransactionVersions> transactions) implements RepairStep {}
+
+  record Clone(Replica destination, Replica source, long version) implements RepairStep {}
+
+  record Add(long nodeId) implements RepairStep {}
+
+  record Promote(Replica replica) implements RepairStep {}
+
+  record Demote(Replica replica) implements RepairStep {}
+
+  record Quarantine(Replica replica) implements RepairStep {}
+
+  record Remove(Replica replica) implements RepairStep {}
+}

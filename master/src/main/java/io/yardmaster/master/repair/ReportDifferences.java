@@ -1,0 +1,76 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.ReplicaInfo;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node's replica list differs from an image.
+ *
+ * @param suspectTablets by tablet id: placed on the node, but missing, corrupt, behind or ahead
+ * @param unplacedReplicas on the node, but not placed there
+ * @param uncompactablePartitionIds whose compaction limit is below the visible version
+ */
+record ReportDifferences(
+    Map<Long, TabletKey> suspectTablets,
+    List<ReplicaInfo> unplacedReplicas,
+    LongSet stagedTxnIds,
+    LongSet uncompactablePartitionIds) {
+
+  /** Compares a full replica list with {@code image}. Safe off the event loop. */
+  static ReportDifferences compare(MetadataImage image, long nodeId, List<ReplicaInfo> replicas) {
+    ReportDifferences differences =
+        new ReportDifferences(
+            new LinkedHashMap<>(), new ArrayList<>(), new LongOpenHashSet(), new LongOpenHashSet());
+    Long2ObjectMap<ReplicaInfo> unmatchedReplicas = new Long2ObjectOpenHashMap<>(replicas.size());
+    replicas.forEach(replica -> unmatchedReplicas.put(replica.getReplicaId(), replica));
+    for (Partition partition : image.partitions().values()) {
+      TabletLayout layout = partition.layout();
+      if (!layout.hasReplicaOn(nodeId)) {
+        continue;
+      }
+      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+        int slot = layout.findSlot(bucket, nodeId);
+        if (slot >= 0) {
+          differences.compareReplica(
+              partition, bucket, unmatchedReplicas.remove(layout.getReplicaId(slot)));
+        }
+      }
+    }
+    differences.unplacedReplicas.addAll(unmatchedReplicas.values());
+    return differences;
+  }
+
+  static boolean isSuspect(Partition partition, @Nullable ReplicaInfo replica) {
+    return replica == null
+        || replica.getCorrupt()
+        || replica.getContiguousVersion() < partition.visibleVersion()
+        || replica.getMaxVersion() > partition.committedVersion();
+  }
+
+  private void compareReplica(Partition partition, int bucket, @Nullable ReplicaInfo replica) {
+    if (partition.created() && isSuspect(partition, replica)) {
+      suspectTablets.put(
+          partition.layout().getTabletId(bucket), new TabletKey(partition.id(), bucket));
+    }
+    if (replica != null) {
+      for (int index = 0; index < replica.getStagedTxnIdsCount(); index++) {
+        stagedTxnIds.add(replica.getStagedTxnIds(index));
+      }
+      if (replica.getRowsetCount() > 1
+          && replica.getCompactionLimit() < partition.visibleVersion()) {
+        uncompactablePartitionIds.add(partition.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.yardmaster.master.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.ReportTabletsRequest;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.protocol.TransactionVersions;
+import io.yardmaster.rpc.EncodedReport;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Treats tablet reports as anti-entropy. It keeps the newest report of each node, decodes and
+ * compares one at a time off the event loop, and checks the differences again on the loop.
+ */
+public final class ReportReconciler {
+  private static final Logger logger = LoggerFactory.getLogger(ReportReconciler.class);
+  private static final int MAX_LISTED_TABLETS = 10;
+
+  private final Term term;
+  private final RepairScheduler repairs;
+  private final NodeOrders orders;
+  private final Timer comparisonTimer;
+  private final Counter replicaCounter;
+
+  /** Each supplier decodes one report, and returns empty if it is malformed. */
+  private final SequencedMap<Long, Supplier<Optional<List<ReplicaInfo>>>> reportsByNode =
+      new LinkedHashMap<>();
+
+  private boolean isComparing;
+
+  public ReportReconciler(Term term, RepairScheduler repairs, NodeOrders orders) {
+    this.term = term;
+    this.repairs = repairs;
+    this.orders = orders;
+    comparisonTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.report");
+    replicaCounter =
+        term.getEnvironment().meterRegistry().counter("yardmaster.master.reported.replicas");
+  }
+
+  public void acceptReport(EncodedReport report) {
+    MetadataImage image = term.getImage();
+    if (report.clusterId() == image.cluster().getClusterId()
+        && report.epoch() == image.epoch()
+        && image.nodes().containsKey(report.nodeId())) {
+      reportsByNode.put(report.nodeId(), () -> decodeReport(report));
+      compareNextReport();
+    }
+  }
+
+  /** Fetches the replicas of a node that was cut off or paused, and so sends no report at once. */
+  public void requestReport(long nodeId) {
+    orders.getReplicas(
+        nodeId,
+        GetReplicasRequest.newBuilder().setAll(true),
+        reply -> {
+          if (reply.getStatus() == Status.OK) {
+            reportsByNode.put(nodeId, () -> Optional.of(reply.getGetReplicas().getReplicasList()));
+            compareNextReport();
+          }
+        });
+  }
+
+  private static Optional<List<ReplicaInfo>> decodeReport(EncodedReport report) {
+    try {
+      return Optional.of(ReportTabletsRequest.parseFrom(report.body()).getReplicasList());
+    } catch (InvalidProtocolBufferException e) {
+      logger.warn("Ignoring a malformed report of nodeId={}", report.nodeId(), e);
+      return Optional.empty();
+    }
+  }
+
+  private void compareNextReport() {
+    if (isComparing || reportsByNode.isEmpty()) {
+      return;
+    }
+    isComparing = true;
+    var report = requireNonNull(reportsByNode.pollFirstEntry());
+    long nodeId = report.getKey();
+    MetadataImage image = term.getImage();
+    Supplier<Optional<ReportDifferences>> comparison =
+        () ->
+            report
+                .getValue()
+                .get()
+                .map(
+                    replicas -> {
+                      replicaCounter.increment(replicas.size());
+                      return ReportDifferences.compare(image, nodeId, replicas);
+                    });
+    term.computeInBackground(
+        comparisonTimer.wrap(comparison),
+        differences -> {
+          isComparing = false;
+          compareNextReport();
+          differences.ifPresent(found -> reconcileNode(nodeId, found));
+        });
+  }
+
+  private void reconcileNode(long nodeId, ReportDifferences differences) {
+    dropRetiredReplicas(nodeId, differences.unplacedReplicas());
+    finishStagedTransactions(nodeId, differences.stagedTxnIds());
+    confirmSuspects(nodeId, differences.suspectTablets());
+    for (long partitionId : differences.uncompactablePartitionIds()) {
+      Partition partition = term.getImage().partitions().get(partitionId);
+      if (partition != null) {
+        orders.raiseCompactionLimit(nodeId, partition);
+      }
+    }
+  }
+
+  /** Drops only what this journal once placed; anything else is shown to the operator (S10). */
+  private void dropRetiredReplicas(long nodeId, List<ReplicaInfo> unplacedReplicas) {
+    History history = term.getHistory();
+    List<ReplicaInfo> retiredReplicas = new ArrayList<>();
+    List<Long> unknownTabletIds = new ArrayList<>();
+    for (ReplicaInfo replica : unplacedReplicas) {
+      if (history.isReplicaRetired(replica)) {
+        retiredReplicas.add(replica);
+      } else if (!history.image().isPlaced(replica)) {
+        unknownTabletIds.add(replica.getTabletId());
+      }
+    }
+    if (!retiredReplicas.isEmpty()) {
+      orders.dropReplicas(nodeId, retiredReplicas, _ -> {});
+    }
+    String alertKey = "unknown tablets " + nodeId;
+    if (unknownTabletIds.isEmpty()) {
+      term.clearAlert(alertKey);
+    } else {
+      term.raiseAlert(
+          alertKey,
+          "nodeId=%d holds %d replicas that this cluster never placed, of tablets such as %s"
+              .formatted(
+                  nodeId,
+                  unknownTabletIds.size(),
+                  unknownTabletIds.stream().limit(MAX_LISTED_TABLETS).toList()));
+    }
+  }
+
+  /** Publishes or aborts leftover staged rowsets whose outcome the journal shows (S5). */
+  private void finishStagedTransactions(long nodeId, LongSet stagedTxnIds) {
+    History history = term.getHistory();
+    List<TransactionVersions> missedPublishes = new ArrayList<>();
+    List<Long> abortedTxnIds = new ArrayList<>();
+    for (long txnId : stagedTxnIds) {
+      TransactionStatus status = history.getTransaction(txnId);
+      if (status.getState() == TransactionState.VISIBLE) {
+        missedPublishes.add(NodeOrders.toVersions(status));
+      } else if (status.getState() == TransactionState.ABORTED
+          || (status.getState() == TransactionState.UNKNOWN
+              && history.image().isIdBlockClosed(txnId))) {
+        abortedTxnIds.add(txnId);
+      }
+    }
+    if (!missedPublishes.isEmpty()) {
+      orders.publishVersions(nodeId, missedPublishes, _ -> {});
+    }
+    if (!abortedTxnIds.isEmpty()) {
+      orders.abortTransactions(nodeId, abortedTxnIds);
+    }
+  }
+
+  /**
+   * A report is older than the image, so its busy replicas look behind. One call clears them all.
+   */
+  private void confirmSuspects(long nodeId, Map<Long, TabletKey> suspects) {
+    if (suspects.isEmpty()) {
+      return;
+    }
+    MetadataImage image = term.getImage();
+    orders.getReplicas(
+        nodeId,
+        GetReplicasRequest.newBuilder().addAllTabletIds(suspects.keySet()),
+        reply -> {
+          for (ReplicaInfo replica : reply.getGetReplicas().getReplicasList()) {
+            if (image.isPlaced(replica)
+                && !ReportDifferences.isSuspect(
+                    image.getPartition(replica.getPartitionId()), replica)) {
+              suspects.remove(replica.getTabletId());
+            }
+          }
+          suspects
+              .values()
+              .forEach(tablet -> repairs.checkTablet(tablet.partitionId(), tablet.bucket()));
+        });
+  }
+}

@@ -1,0 +1,37 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What the nodes of one tablet answered to {@code GetReplicas}.
+ *
+ * @param image the image before the calls were sent
+ * @param answers by node id, for the nodes that answered: the node's replica of the tablet, if any
+ */
+record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> answers) {
+  /** Returns the state of {@code replica}, if its node answered and holds it. */
+  Optional<ReplicaInfo> findInfo(Replica replica) {
+    return findOccupant(replica).filter(info -> info.getReplicaId() == replica.id());
+  }
+
+  /** Returns whichever replica of the tablet is on the node of {@code replica}. */
+  Optional<ReplicaInfo> findOccupant(Replica replica) {
+    return answers.getOrDefault(replica.nodeId(), Optional.empty());
+  }
+
+  boolean isMissing(Replica replica) {
+    return answers.containsKey(replica.nodeId()) && findInfo(replica).isEmpty();
+  }
+
+  /** Returns 0 for a replica that is unobserved, missing or corrupt. */
+  long getContiguousVersion(Replica replica) {
+    return findInfo(replica)
+        .filter(info -> !info.getCorrupt())
+        .map(ReplicaInfo::getContiguousVersion)
+        .orElse(0L);
+  }
+}

@@ -1,0 +1,300 @@
+package io.yardmaster.master.repair;
+
+import com.google.common.collect.Comparators;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.repair.RepairStep.Add;
+import io.yardmaster.master.repair.RepairStep.Clone;
+import io.yardmaster.master.repair.RepairStep.Create;
+import io.yardmaster.master.repair.RepairStep.Demote;
+import io.yardmaster.master.repair.RepairStep.DropRetired;
+import io.yardmaster.master.repair.RepairStep.Finish;
+import io.yardmaster.master.repair.RepairStep.Promote;
+import io.yardmaster.master.repair.RepairStep.Publish;
+import io.yardmaster.master.repair.RepairStep.Quarantine;
+import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.ReportDivergence;
+import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.protocol.CloneReplicaRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Schema;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.protocol.TransactionVersions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs one tablet in a loop: observe its replicas, plan one step, execute it. Nothing is carried
+ * from one step to the next, so a new master continues wherever this one stopped.
+ */
+final class TabletRepair implements RepairPlanner.NodeView {
+  private static final Logger logger = LoggerFactory.getLogger(TabletRepair.class);
+
+  private static final Duration MAX_CLONE_TIMEOUT = Duration.ofHours(6);
+
+  private static final Duration MIN_CLONE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long ASSUMED_CLONE_BYTES_PER_SECOND = 2 << 20;
+
+  /** After this many steps the tablet yields to others. */
+  private static final int MAX_STEP_COUNT = 32;
+
+  /** How a repair ended. */
+  enum Result {
+    FINISHED,
+    RETRY_LATER,
+    CLONE_TIMED_OUT
+  }
+
+  private final RepairContext context;
+  private final Term term;
+  private final TabletKey key;
+  private final @Nullable Move move;
+  private final int cloneTimeoutCount;
+  private final Consumer<Result> callback;
+  private long targetVersion;
+  private int stepCount;
+
+  TabletRepair(
+      RepairContext context,
+      TabletKey key,
+      @Nullable Move move,
+      int cloneTimeoutCount,
+      Consumer<Result> callback) {
+    this.context = context;
+    this.key = key;
+    this.move = move;
+    this.cloneTimeoutCount = cloneTimeoutCount;
+    this.callback = callback;
+    term = context.term();
+  }
+
+  void observeReplicas() {
+    Partition partition = findPartition();
+    if (partition == null || stepCount++ == MAX_STEP_COUNT) {
+      callback.accept(partition == null ? Result.FINISHED : Result.RETRY_LATER);
+      return;
+    }
+    if (targetVersion == 0) {
+      targetVersion = partition.committedVersion();
+    }
+    Tablet tablet = partition.layout().getTablet(key.bucket());
+    TabletObservation observation = new TabletObservation(term.getImage(), new HashMap<>());
+    Set<Long> unansweredNodeIds =
+        tablet.replicas().stream()
+            .map(Replica::nodeId)
+            .filter(this::isAlive)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (unansweredNodeIds.isEmpty()) {
+      callback.accept(Result.FINISHED);
+    }
+    for (long nodeId : unansweredNodeIds) {
+      context
+          .orders()
+          .getReplicas(
+              nodeId,
+              GetReplicasRequest.newBuilder().addTabletIds(tablet.id()),
+              reply -> {
+                if (isFromRegisteredProcess(observation.image(), nodeId, reply)) {
+                  observation
+                      .answers()
+                      .put(nodeId, reply.getGetReplicas().getReplicasList().stream().findFirst());
+                }
+                unansweredNodeIds.remove(nodeId);
+                if (unansweredNodeIds.isEmpty()) {
+                  planStep(tablet, observation);
+                }
+              });
+    }
+  }
+
+  @Override
+  public boolean isAlive(long nodeId) {
+    return context.nodes().isAlive(nodeId);
+  }
+
+  @Override
+  public boolean isLeaving(long nodeId) {
+    return context.nodes().isLeaving(nodeId) || (move != null && move.sourceNodeId() == nodeId);
+  }
+
+  @Override
+  public Optional<StorageNode> chooseNode(Tablet tablet) {
+    return move == null
+        ? context.placer().chooseNode(tablet, this::isLeaving)
+        : Optional.of(move.destination())
+            .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()));
+  }
+
+  private static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
+    return reply.getStatus() == Status.OK
+        && reply.getEpoch() == image.epoch()
+        && reply.getIncarnationId().equals(image.getNode(nodeId).getIncarnationId());
+  }
+
+  private @Nullable Partition findPartition() {
+    return term.getImage().partitions().get(key.partitionId());
+  }
+
+  private void planStep(Tablet tablet, TabletObservation observation) {
+    Partition partition = findPartition();
+    if (partition == null || !partition.layout().getTablet(key.bucket()).equals(tablet)) {
+      observeReplicas();
+      return;
+    }
+    RepairStep step =
+        new RepairPlanner(term.getHistory(), partition, tablet, observation, targetVersion, this)
+            .planStep();
+    logger.debug("tabletId={}: {}", tablet.id(), step);
+    recordDivergence(tablet, step);
+    executeStep(step, partition, tablet, observation);
+  }
+
+  private void executeStep(
+      RepairStep step, Partition partition, Tablet tablet, TabletObservation observation) {
+    NodeOrders orders = context.orders();
+    ReplicaChange.Builder change =
+        ReplicaChange.newBuilder()
+            .setPartitionId(partition.id())
+            .setBucket(key.bucket())
+            .setEvidenceIndex(observation.image().journalIndex());
+    tablet
+        .replicas()
+        .forEach(
+            replica ->
+                change.putContiguousVersions(
+                    replica.id(), observation.getContiguousVersion(replica)));
+    switch (step) {
+      case Finish _, ReportDivergence _ -> callback.accept(Result.FINISHED);
+      case RetryLater _ -> callback.accept(Result.RETRY_LATER);
+      case DropRetired(long nodeId, ReplicaInfo retired) ->
+          orders.dropReplicas(nodeId, List.of(retired), this::continueAfterReply);
+      case Create(Replica replica) -> {
+        Schema schema = term.getImage().getTableOf(partition).toStorageSchema();
+        orders.createReplicas(
+            replica.nodeId(),
+            List.of(NodeOrders.defineReplica(partition, key.bucket(), replica.id(), schema)),
+            this::continueAfterReply);
+      }
+      case Publish(Replica replica, List<TransactionVersions> transactions) ->
+          orders.publishVersions(replica.nodeId(), transactions, this::continueAfterReply);
+      case Clone clone -> cloneReplica(clone, tablet, observation);
+      case Add(long nodeId) -> {
+        context.placer().adjustReplicaCount(nodeId, 1);
+        proposeChange(change.setAddNodeId(nodeId), () -> {});
+      }
+      case Promote(Replica replica) ->
+          proposeChange(
+              change.setPromoteReplicaId(replica.id()),
+              () -> orders.raiseCompactionLimit(replica.nodeId(), partition));
+      case Demote(Replica replica) ->
+          proposeChange(change.setDemoteReplicaId(replica.id()), () -> {});
+      case Quarantine(Replica replica) ->
+          proposeChange(
+              change.setQuarantineReplicaId(replica.id()),
+              () ->
+                  logger.warn(
+                      "The replica of tabletId={} on nodeId={} is corrupt",
+                      tablet.id(),
+                      replica.nodeId()));
+      case Remove(Replica replica) ->
+          proposeChange(
+              change.setRemoveReplicaId(replica.id()),
+              () -> {
+                context.placer().adjustReplicaCount(replica.nodeId(), -1);
+                observation
+                    .findInfo(replica)
+                    .ifPresent(
+                        info -> orders.dropReplicas(replica.nodeId(), List.of(info), _ -> {}));
+              });
+    }
+  }
+
+  private void cloneReplica(Clone clone, Tablet tablet, TabletObservation observation) {
+    long sourceNodeId = clone.source().nodeId();
+    long destinationNodeId = clone.destination().nodeId();
+    // No reply reveals the clone bandwidth, so the timeout doubles each time that it was too short.
+    long sizeBytes = observation.findInfo(clone.source()).orElseThrow().getSizeBytes();
+    Duration timeout =
+        Comparators.min(
+            MIN_CLONE_TIMEOUT
+                .plusSeconds(sizeBytes / ASSUMED_CLONE_BYTES_PER_SECOND)
+                .multipliedBy(1L << Math.min(cloneTimeoutCount, 12)),
+            MAX_CLONE_TIMEOUT);
+    CloneReplicaRequest.Builder order =
+        CloneReplicaRequest.newBuilder()
+            .setTabletId(tablet.id())
+            .setReplicaId(clone.destination().id())
+            .setVersion(clone.version())
+            .setSourceAddress(term.getImage().getNode(sourceNodeId).getAddress())
+            .setSourceNodeId(sourceNodeId)
+            .setSourceReplicaId(clone.source().id())
+            .setTimeoutMillis(timeout.toMillis());
+    context
+        .cloneLimiter()
+        .acquire(
+            sourceNodeId,
+            destinationNodeId,
+            () ->
+                term.callNode(
+                    term.newRequest(destinationNodeId).setCloneReplica(order),
+                    timeout.plus(NodeOrders.TIMEOUT),
+                    reply -> {
+                      context.cloneLimiter().release(sourceNodeId, destinationNodeId);
+                      continueAfterReply(reply);
+                    }));
+  }
+
+  private void continueAfterReply(Reply reply) {
+    if (reply.getStatus() == Status.OK) {
+      observeReplicas();
+    } else {
+      logger.debug("Repair of {} failed with {}: {}", key, reply.getStatus(), reply.getMessage());
+      callback.accept(
+          reply.getStatus() == Status.TIMEOUT ? Result.CLONE_TIMED_OUT : Result.RETRY_LATER);
+    }
+  }
+
+  /** A refusal means that the observation is outdated, so the loop continues either way. */
+  private void proposeChange(ReplicaChange.Builder change, Runnable onAccepted) {
+    term.propose(
+        JournalRecord.newBuilder().setReplicaChange(change),
+        outcome -> {
+          if (Term.isAccepted(outcome)) {
+            onAccepted.run();
+          }
+          observeReplicas();
+        });
+  }
+
+  private void recordDivergence(Tablet tablet, RepairStep step) {
+    String alertKey = "diverged tablet " + tablet.id();
+    if (step instanceof ReportDivergence(Replica replica, long maxVersion)) {
+      context.divergedBuckets().put(key.partitionId(), key.bucket());
+      term.raiseAlert(
+          alertKey,
+          "Loads into partitionId=%d are stopped: tabletId=%d on nodeId=%d has version=%d, which the journal never committed"
+              .formatted(key.partitionId(), tablet.id(), replica.nodeId(), maxVersion));
+    } else if (step instanceof Finish
+        && context.divergedBuckets().remove(key.partitionId(), key.bucket())) {
+      term.clearAlert(alertKey);
+    }
+  }
+}

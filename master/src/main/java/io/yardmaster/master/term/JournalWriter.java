@@ -1,0 +1,97 @@
+package io.yardmaster.master.term;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Batches records into journal entries without a timer: a record leaves as soon as the loop has run
+ * the tasks that are already queued, unless the pipeline is full.
+ */
+final class JournalWriter {
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private record Proposal(JournalRecord record, Consumer<Outcome> callback) {}
+
+  private final MasterEnvironment environment;
+  private final long raftTerm;
+  private final Executor termExecutor;
+  private final Queue<Proposal> queue = new ArrayDeque<>();
+  private MetadataImage image;
+  private long queuedBytes;
+  private int entriesInFlight;
+  private boolean flushQueued;
+
+  JournalWriter(MasterEnvironment environment, long raftTerm, Executor termExecutor) {
+    this.environment = environment;
+    this.raftTerm = raftTerm;
+    this.termExecutor = termExecutor;
+    image = environment.stateMachine().getImage();
+  }
+
+  /** Returns the image after the last entry of this writer, never that of a later master. */
+  MetadataImage getImage() {
+    return image;
+  }
+
+  boolean isOverloaded() {
+    return queuedBytes > MAX_QUEUED_BYTES;
+  }
+
+  void propose(JournalRecord record, Consumer<Outcome> callback) {
+    queue.add(new Proposal(record, callback));
+    queuedBytes += record.getSerializedSize();
+    if (!flushQueued) {
+      flushQueued = true;
+      termExecutor.execute(
+          () -> {
+            flushQueued = false;
+            flush();
+          });
+    }
+  }
+
+  private void flush() {
+    while (!queue.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+      JournalEntry.Builder entry =
+          JournalEntry.newBuilder()
+              .setFormatVersion(JournalReplay.FORMAT_VERSION)
+              .setTimeMillis(environment.loop().currentTimeMillis());
+      List<Proposal> batch = new ArrayList<>();
+      int entryBytes = 0;
+      while (!queue.isEmpty() && entryBytes < TARGET_ENTRY_BYTES) {
+        Proposal proposal = queue.remove();
+        batch.add(proposal);
+        entry.addRecords(proposal.record());
+        entryBytes += proposal.record().getSerializedSize();
+      }
+      queuedBytes -= entryBytes;
+      entriesInFlight++;
+      // A failed append ends the term, so it needs no handling here.
+      environment
+          .journal()
+          .append(raftTerm, entry.build().toByteArray())
+          .thenAccept(applied -> termExecutor.execute(() -> completeBatch(batch, applied)));
+    }
+  }
+
+  private void completeBatch(List<Proposal> batch, AppliedEntry applied) {
+    entriesInFlight--;
+    image = applied.image();
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).callback().accept(applied.outcomes().get(index));
+    }
+    flush();
+  }
+}

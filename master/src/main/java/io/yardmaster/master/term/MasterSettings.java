@@ -1,0 +1,62 @@
+package io.yardmaster.master.term;
+
+import io.yardmaster.common.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of the master. Give every coordinator the same values. */
+public final class MasterSettings {
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      Setting.ofDuration(
+          "node_heartbeat_interval", "1s", "Time between heartbeats to a storage node.");
+  public static final Setting<Duration> HEARTBEAT_TIMEOUT =
+      Setting.ofDuration(
+          "node_heartbeat_timeout",
+          "2s",
+          "Timeout of one heartbeat. A node is dead after two failed ones in a row.");
+  public static final Setting<Duration> DEAD_NODE_GRACE_PERIOD =
+      Setting.ofDuration(
+          "dead_node_grace_period",
+          "10m",
+          "Time for which a node may be dead before its replicas are rebuilt on other nodes.");
+  public static final Setting<Integer> MAX_CONCURRENT_REPAIRS =
+      Setting.ofInt(
+          "max_concurrent_repairs", 64, 1, "Tablets that are repaired or moved at the same time.");
+  public static final Setting<Integer> MAX_CLONES_PER_NODE =
+      Setting.ofInt(
+          "max_clones_per_node", 4, 1, "Clones that one node sends or receives at the same time.");
+  public static final Setting<Integer> MAX_CONCURRENT_MOVES =
+      Setting.ofInt(
+          "max_concurrent_moves",
+          8,
+          0,
+          "Tablets that rebalancing moves at the same time. 0 turns rebalancing off.");
+  public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
+      Setting.ofInt(
+          "disk_high_watermark_percent",
+          90,
+          1,
+          "Disk usage above which a node gets new replicas only if no other can, and gives replicas away.");
+  public static final Setting<Duration> RECYCLE_BIN_RETENTION =
+      Setting.ofDuration(
+          "recycle_bin_retention", "1d", "Time for which RECOVER can undo a DROP or TRUNCATE.");
+  public static final Setting<Duration> ID_BLOCK_TIMEOUT =
+      Setting.ofDuration(
+          "silent_coordinator_timeout",
+          "30s",
+          "Time after which the uncommitted loads of a silent coordinator are aborted.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          HEARTBEAT_INTERVAL,
+          HEARTBEAT_TIMEOUT,
+          DEAD_NODE_GRACE_PERIOD,
+          MAX_CONCURRENT_REPAIRS,
+          MAX_CLONES_PER_NODE,
+          MAX_CONCURRENT_MOVES,
+          DISK_HIGH_WATERMARK_PERCENT,
+          RECYCLE_BIN_RETENTION,
+          ID_BLOCK_TIMEOUT);
+
+  private MasterSettings() {}
+}

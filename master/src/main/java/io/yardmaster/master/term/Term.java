@@ -1,0 +1,199 @@
+package io.yardmaster.master.term;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Setting;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.rpc.Lane;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Raft term of this coordinator as master: the only way in which its components reach the
+ * journal, the nodes and the clock.
+ *
+ * <p>Every method and callback runs on the master's event loop, and no callback runs after {@link
+ * #close}. So components need no locks and no shutdown code, and all their state is soft: the next
+ * master rebuilds it from the image.
+ */
+public final class Term {
+  private static final Logger logger = LoggerFactory.getLogger(Term.class);
+
+  private final MasterEnvironment environment;
+  private final long raftTerm;
+  private final Runnable failureHandler;
+  private final JournalWriter journalWriter;
+  private final Map<String, String> alerts = new TreeMap<>();
+  private boolean closed;
+
+  /** {@code failureHandler} runs if a callback throws, after the term has closed. */
+  public Term(MasterEnvironment environment, long raftTerm, Runnable failureHandler) {
+    this.environment = environment;
+    this.raftTerm = raftTerm;
+    this.failureHandler = failureHandler;
+    journalWriter = new JournalWriter(environment, raftTerm, this::execute);
+  }
+
+  public static boolean isAccepted(Outcome outcome) {
+    return outcome.getErrorCode().isEmpty();
+  }
+
+  public MasterEnvironment getEnvironment() {
+    return environment;
+  }
+
+  public <T> T getSetting(Setting<T> setting) {
+    return environment.settings().get(setting);
+  }
+
+  /** Returns the committed state. Orders follow from it alone, never from proposals (S2). */
+  public MetadataImage getImage() {
+    return journalWriter.getImage();
+  }
+
+  public History getHistory() {
+    return environment.stateMachine().getHistory(getImage());
+  }
+
+  /** Journals {@code record}. Records are applied, and their callbacks run, in proposal order. */
+  public void propose(JournalRecord.Builder record, Consumer<Outcome> callback) {
+    journalWriter.propose(record.build(), callback);
+  }
+
+  public boolean isJournalOverloaded() {
+    return journalWriter.isOverloaded();
+  }
+
+  /**
+   * Runs {@code callback} only if a majority confirms, after this call, that the term is current.
+   */
+  public void confirmLeadership(Runnable callback) {
+    MetadataJournal<AppliedEntry> journal = environment.journal();
+    journal
+        .awaitReadBarrier()
+        .thenRun(
+            () -> {
+              if (journal.getLeader().filter(leader -> leader.term() == raftTerm).isPresent()) {
+                execute(callback);
+              }
+            });
+  }
+
+  /** Starts a request to a node, stamped with this term's epoch. */
+  public Request.Builder newRequest(long nodeId) {
+    return getImage().newRequest(nodeId);
+  }
+
+  /**
+   * Sends {@code request} to the node that it names. Without a reply, {@code callback} gets one
+   * with {@code STATUS_UNSPECIFIED} and the cause as its message.
+   */
+  public void callNode(Request.Builder request, Duration timeout, Consumer<Reply> callback) {
+    StorageNode node = getImage().nodes().get(request.getNodeId());
+    if (node == null) {
+      execute(() -> callback.accept(Reply.newBuilder().setMessage("The node was dropped").build()));
+      return;
+    }
+    Lane lane = request.hasHeartbeat() ? Lane.HEARTBEAT : Lane.ORDER;
+    environment
+        .storageClient()
+        .call(node.getAddress(), lane, request.build(), timeout)
+        .whenComplete(
+            (reply, failure) ->
+                execute(
+                    () ->
+                        callback.accept(
+                            failure == null
+                                ? reply
+                                : Reply.newBuilder()
+                                    .setMessage(String.valueOf(failure.getMessage()))
+                                    .build())));
+  }
+
+  /** Runs {@code computation} off the loop, so it may only read immutable state. */
+  public <T> void computeInBackground(Supplier<T> computation, Consumer<T> callback) {
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(computation, environment.backgroundExecutor());
+    result.whenComplete((_, _) -> execute(() -> callback.accept(result.join())));
+  }
+
+  /** Queues {@code task} on the loop. Any thread may call this method. */
+  public void execute(Runnable task) {
+    environment.loop().execute(() -> runUnlessClosed(task));
+  }
+
+  @CanIgnoreReturnValue
+  public EventLoop.Cancellable schedule(Duration delay, Runnable task) {
+    return environment.loop().schedule(delay, () -> runUnlessClosed(task));
+  }
+
+  public void scheduleRepeatedly(Duration interval, Runnable task) {
+    schedule(
+        interval,
+        () -> {
+          task.run();
+          scheduleRepeatedly(interval, task);
+        });
+  }
+
+  public long nanoTime() {
+    return environment.loop().nanoTime();
+  }
+
+  public boolean hasElapsed(Duration duration, long startNanos) {
+    return nanoTime() - startNanos >= TimeUnit.NANOSECONDS.convert(duration);
+  }
+
+  public long currentTimeMillis() {
+    return environment.loop().currentTimeMillis();
+  }
+
+  /** Shows operators a condition that the master cannot resolve, until it is cleared. */
+  public void raiseAlert(String key, String message) {
+    if (alerts.put(key, message) == null) {
+      logger.warn(message);
+    }
+  }
+
+  public void clearAlert(String key) {
+    alerts.remove(key);
+  }
+
+  public Collection<String> getAlerts() {
+    return Collections.unmodifiableCollection(alerts.values());
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (closed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      close();
+      failureHandler.run();
+      throw e;
+    }
+  }
+}

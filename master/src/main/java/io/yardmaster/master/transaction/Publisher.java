@@ -1,0 +1,203 @@
+package io.yardmaster.master.transaction;
+
+import com.google.common.collect.Comparators;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.repair.RepairScheduler;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.master.transaction.Publication.Phase;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.Visible;
+import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Publishes committed transactions and journals their visibility (S6).
+ *
+ * <p>Many versions of a partition are in flight at once, and none waits for the slowest replica. A
+ * replica that has not confirmed gets the order again with backoff, because its write may only be
+ * late; after {@link #REPAIR_DELAY} it is left to repair.
+ */
+public final class Publisher {
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(320);
+  private static final Duration REPAIR_DELAY = Duration.ofMillis(600);
+
+  private record VersionKey(long partitionId, long version) {
+    static VersionKey of(PartitionWrite write, int versionOffset) {
+      return new VersionKey(write.getPartitionId(), write.getVersion() + versionOffset);
+    }
+  }
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final RepairScheduler repairs;
+  private final NodeOrders orders;
+  private final PublishSender sender;
+  private final VisibilityWaiters waiters;
+  private final Timer publishTimer;
+
+  // The publications that are not yet visible.
+  private final Long2ObjectMap<Publication> publicationsByTxnId = new Long2ObjectOpenHashMap<>();
+  private final Map<VersionKey, Publication> publicationsByVersion = new HashMap<>();
+
+  public Publisher(Term term, NodeMonitor nodes, RepairScheduler repairs, NodeOrders orders) {
+    this.term = term;
+    this.nodes = nodes;
+    this.repairs = repairs;
+    this.orders = orders;
+    waiters = new VisibilityWaiters(term);
+    publishTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
+    sender = new PublishSender(term, orders, this::handleReply);
+  }
+
+  /** Starts to publish a committed transaction, unless that is already under way. */
+  void publish(TransactionStatus transaction) {
+    if (publicationsByTxnId.containsKey(transaction.getTxnId())) {
+      return;
+    }
+    Publication publication = new Publication(transaction, term);
+    publicationsByTxnId.put(transaction.getTxnId(), publication);
+    for (PartitionWrite write : transaction.getPartitionsList()) {
+      publicationsByVersion.put(VersionKey.of(write, 0), publication);
+    }
+    sendToUnconfirmedReplicas(publication, MIN_RETRY_DELAY);
+  }
+
+  /** Calls back with true when the transaction becomes visible, or with false at the timeout. */
+  void awaitVisible(long txnId, Duration timeout, Consumer<Boolean> callback) {
+    waiters.addWaiter(txnId, timeout, callback);
+  }
+
+  private void sendToUnconfirmedReplicas(Publication publication, Duration retryDelay) {
+    if (publication.phase == Phase.SUPERSEDED) {
+      return;
+    }
+    boolean isOverdue = term.hasElapsed(REPAIR_DELAY, publication.startNanos);
+    boolean needsEvidence = publication.phase != Phase.VISIBLE;
+    publication.forEachUnconfirmedReplica(
+        (partition, bucket, slot) -> {
+          long nodeId = partition.layout().getNodeId(slot);
+          // A dead node is compared with the image when it returns.
+          if (isOverdue && nodes.isAlive(nodeId) && !publication.pendingNodeIds.contains(nodeId)) {
+            repairs.checkTablet(partition.id(), bucket);
+          }
+        });
+    if (needsEvidence || !isOverdue) {
+      publication.forEachUnconfirmedReplica(
+          (partition, _, slot) -> {
+            long nodeId = partition.layout().getNodeId(slot);
+            if (nodes.isAlive(nodeId)) {
+              sender.sendOrder(nodeId, publication);
+            }
+          });
+    }
+    // Without partitions, or after their purge, no reply would trigger this.
+    proposeIfReady(publication);
+    if (needsEvidence || !publication.pendingNodeIds.isEmpty()) {
+      term.schedule(
+          retryDelay,
+          () ->
+              sendToUnconfirmedReplicas(
+                  publication, Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)));
+    }
+  }
+
+  private void handleReply(long nodeId, List<Publication> publications, Reply reply) {
+    List<ReplicaResult> results = reply.getPublishVersions().getResultsList();
+    Long2LongMap contiguousVersions = new Long2LongOpenHashMap(results.size());
+    for (ReplicaResult result : results) {
+      if (result.getStatus() == Status.OK) {
+        contiguousVersions.put(result.getReplicaId(), result.getContiguousVersion());
+      } else if (result.getStatus() == Status.VERSION_CONFLICT) {
+        publications.stream()
+            .flatMap(publication -> publication.transaction.getPartitionsList().stream())
+            .mapToLong(PartitionWrite::getPartitionId)
+            .distinct()
+            .forEach(partitionId -> repairs.quarantineReplica(partitionId, result));
+      }
+    }
+    for (Publication publication : publications) {
+      publication.recordVersions(nodeId, contiguousVersions);
+      proposeIfReady(publication);
+    }
+  }
+
+  /** Proposes {@code first} and the successors that waited only for it, in version order. */
+  private void proposeIfReady(Publication first) {
+    if (!isReady(first)) {
+      return;
+    }
+    Queue<Publication> candidates = new ArrayDeque<>(List.of(first));
+    while (!candidates.isEmpty()) {
+      Publication publication = candidates.remove();
+      if (isReady(publication)) {
+        publication.phase = Phase.PROPOSED;
+        Visible.Builder record =
+            Visible.newBuilder()
+                .setTxnId(publication.transaction.getTxnId())
+                .setEvidenceIndex(publication.evidenceIndex);
+        term.propose(
+            JournalRecord.newBuilder().setVisible(record),
+            outcome -> finishPublication(publication, outcome));
+        findNeighbors(publication, 1).forEach(candidates::add);
+      }
+    }
+  }
+
+  private boolean isReady(Publication publication) {
+    return publication.phase == Phase.COLLECTING
+        && publication.hasMajorities()
+        && findNeighbors(publication, -1)
+            .allMatch(predecessor -> predecessor.phase == Phase.PROPOSED);
+  }
+
+  private Stream<Publication> findNeighbors(Publication publication, int versionOffset) {
+    return publication.transaction.getPartitionsList().stream()
+        .filter(write -> publication.findPartition(write) != null)
+        .map(write -> publicationsByVersion.get(VersionKey.of(write, versionOffset)))
+        .filter(Objects::nonNull);
+  }
+
+  private void finishPublication(Publication publication, Outcome outcome) {
+    TransactionStatus transaction = publication.transaction;
+    publicationsByTxnId.remove(transaction.getTxnId());
+    transaction
+        .getPartitionsList()
+        .forEach(write -> publicationsByVersion.remove(VersionKey.of(write, 0)));
+    if (!Term.isAccepted(outcome)) {
+      publication.phase = Phase.SUPERSEDED;
+      publish(transaction);
+      return;
+    }
+    publication.phase = Phase.VISIBLE;
+    waiters.notifyVisible(transaction.getTxnId());
+    publishTimer.record(term.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
+    for (PartitionWrite write : transaction.getPartitionsList()) {
+      Partition partition = publication.findPartition(write);
+      for (int slot = 0; partition != null && slot < partition.layout().getSlotCount(); slot++) {
+        orders.raiseCompactionLimit(partition.layout().getNodeId(slot), partition);
+      }
+    }
+  }
+}
