@@ -37,7 +37,8 @@ public final class ExpressionCodec {
     ExpressionNode.Builder node = ExpressionNode.newBuilder().setType(expression.type());
     switch (expression) {
       case ColumnReference column -> node.setColumn(column.index());
-      case Constant constant -> node.setLiteral(Values.toLiteral(constant.value(), constant.type()));
+      case Constant constant ->
+          node.setLiteral(Values.toLiteral(constant.value(), constant.type()));
       case Call call -> {
         node.setFunction(call.function());
         for (Expr argument : call.arguments()) {
@@ -52,7 +53,8 @@ public final class ExpressionCodec {
   private static Expr decodeNode(ExpressionNode node, List<Expr> arguments) {
     DataType type = Types.validate(node.getType());
     if (!node.hasFunction() && !arguments.isEmpty()) {
-      throw EngineException.invalidArgument("An expression of kind=%s has arguments".formatted(node.getKindCase()));
+      throw EngineException.invalidArgument(
+          "An expression of kind=%s has arguments".formatted(node.getKindCase()));
     }
     return switch (node.getKindCase()) {
       case COLUMN -> new ColumnReference(node.getColumn(), type);

@@ -15,8 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Type-checks an {@link Expr} against the types of its input and turns it into an {@link Evaluator},
- * or throws INVALID_ARGUMENT. It generates no code, so compiling takes microseconds. Thread-safe.
+ * Type-checks an {@link Expr} against the types of its input and turns it into an {@link
+ * Evaluator}, or throws INVALID_ARGUMENT. It generates no code, so compiling takes microseconds.
+ * Thread-safe.
  */
 public final class ExpressionCompiler {
   private final FunctionRegistry functions;
@@ -40,7 +41,8 @@ public final class ExpressionCompiler {
       case ColumnReference(int index, DataType type) -> {
         if (index < 0 || index >= inputTypes.size() || !inputTypes.get(index).equals(type)) {
           throw EngineException.invalidArgument(
-              "No column=%d of type=%s in the input %.500s".formatted(index, Types.format(type), Types.format(inputTypes)));
+              "No column=%d of type=%s in the input %.500s"
+                  .formatted(index, Types.format(type), Types.format(inputTypes)));
         }
         yield batch -> batch.getColumn(index);
       }
@@ -75,7 +77,8 @@ public final class ExpressionCompiler {
 
   /** Returns the value of an expression without column references. */
   public Constant evaluateConstant(Expr expression) {
-    return new Constant(expression.type(), compile(expression, List.of()).evaluate(Batch.of(1)).getObject(0));
+    return new Constant(
+        expression.type(), compile(expression, List.of()).evaluate(Batch.of(1)).getObject(0));
   }
 
   private void compileConjuncts(Expr predicate, List<DataType> inputTypes, List<Evaluator> output) {

@@ -31,7 +31,9 @@ public final class FlatTreeReader<T> {
     depths = new int[entryCount];
   }
 
-  /** Adds the next entry, which {@code factory} builds from the subtrees at {@code childIndexes}. */
+  /**
+   * Adds the next entry, which {@code factory} builds from the subtrees at {@code childIndexes}.
+   */
   public void addEntry(List<Integer> childIndexes, Function<List<T>, T> factory) {
     int entryIndex = subtrees.size();
     List<T> children = new ArrayList<>(childIndexes.size());
@@ -47,7 +49,8 @@ public final class FlatTreeReader<T> {
       children.add(subtrees.get(childIndex));
     }
     if (depth > MAX_DEPTH) {
-      throw EngineException.invalidArgument("The %s is more than %d deep".formatted(listName, MAX_DEPTH));
+      throw EngineException.invalidArgument(
+          "The %s is more than %d deep".formatted(listName, MAX_DEPTH));
     }
     subtrees.add(factory.apply(children));
     depths[entryIndex] = depth;
@@ -56,7 +59,8 @@ public final class FlatTreeReader<T> {
 
   public T getRoot() {
     if (rootCount != 1) {
-      throw EngineException.invalidArgument("The %s has %d roots, expected 1".formatted(listName, rootCount));
+      throw EngineException.invalidArgument(
+          "The %s has %d roots, expected 1".formatted(listName, rootCount));
     }
     return subtrees.getLast();
   }

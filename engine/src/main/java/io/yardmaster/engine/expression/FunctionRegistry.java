@@ -32,7 +32,9 @@ public final class FunctionRegistry {
     return functions;
   }
 
-  /** Returns the signatures of {@code name}, from which a planner derives casts; empty if unknown. */
+  /**
+   * Returns the signatures of {@code name}, from which a planner derives casts; empty if unknown.
+   */
   public List<Signature> getSignatures(String name) {
     return getOverloads(name).stream().map(ScalarFunction::signature).toList();
   }
@@ -48,7 +50,8 @@ public final class FunctionRegistry {
 
   /** Returns a call with its usual result type. Throws INVALID_ARGUMENT if no overload matches. */
   public Call createCall(String name, List<Expr> arguments) {
-    return new Call(name, getFunction(name, arguments).resultRule().inferType(arguments), arguments);
+    return new Call(
+        name, getFunction(name, arguments).resultRule().inferType(arguments), arguments);
   }
 
   public Call createCall(String name, Expr... arguments) {
@@ -61,7 +64,10 @@ public final class FunctionRegistry {
     if (!function.resultRule().accepts(call.type(), call.arguments())) {
       throw EngineException.invalidArgument(
           "function=%s declares type=%s, expected %s"
-              .formatted(call.function(), Types.format(call.type()), Types.format(function.resultRule().inferType(call.arguments()))));
+              .formatted(
+                  call.function(),
+                  Types.format(call.type()),
+                  Types.format(function.resultRule().inferType(call.arguments()))));
     }
     return function;
   }
@@ -69,7 +75,10 @@ public final class FunctionRegistry {
   private ScalarFunction getFunction(String name, List<Expr> arguments) {
     return findFunction(name, arguments)
         .orElseThrow(
-            () -> EngineException.invalidArgument("No function matches %.100s%.500s".formatted(name, Types.format(Expr.getTypes(arguments)))));
+            () ->
+                EngineException.invalidArgument(
+                    "No function matches %.100s%.500s"
+                        .formatted(name, Types.format(Expr.getTypes(arguments)))));
   }
 
   private List<ScalarFunction> getOverloads(String name) {

@@ -47,13 +47,16 @@ public interface Implementation {
 
   /** Like {@link #ofVectors}, one row at a time. */
   static Implementation ofRows(RowKernel kernel) {
-    return ofVectors((arguments, resultType) -> kernel.applyToRows(arguments, arguments[0].size(), resultType));
+    return ofVectors(
+        (arguments, resultType) -> kernel.applyToRows(arguments, arguments[0].size(), resultType));
   }
 
   /** Calls {@code kernel} for every row, NULL arguments included. */
   static Implementation ofNullableRows(RowKernel kernel) {
     return (call, arguments) ->
-        batch -> kernel.applyToRows(Evaluator.evaluateAll(arguments, batch), batch.getRowCount(), call.type());
+        batch ->
+            kernel.applyToRows(
+                Evaluator.evaluateAll(arguments, batch), batch.getRowCount(), call.type());
   }
 
   /** Chooses the implementation once for each call, from its types or constant arguments. */

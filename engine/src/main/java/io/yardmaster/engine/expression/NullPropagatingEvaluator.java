@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Removes the rows that have a NULL argument before it calls a kernel, and returns NULL for them.
  * Kernels then need no test for NULL, and cannot fail on a value that is not there.
  */
-record NullPropagatingEvaluator(Call call, List<Evaluator> arguments, Implementation.VectorKernel kernel) implements Evaluator {
+record NullPropagatingEvaluator(
+    Call call, List<Evaluator> arguments, Implementation.VectorKernel kernel) implements Evaluator {
 
   @Override
   public Vector evaluate(Batch batch) {
@@ -55,7 +56,8 @@ record NullPropagatingEvaluator(Call call, List<Evaluator> arguments, Implementa
       return kernel.apply(values, call.type());
     } catch (ArithmeticException | DateTimeException e) {
       throw EngineException.evaluationError(
-          "%s value is out of range in function=%s: %s".formatted(Types.format(call.type()), call.function(), e.getMessage()));
+          "%s value is out of range in function=%s: %s"
+              .formatted(Types.format(call.type()), call.function(), e.getMessage()));
     }
   }
 }

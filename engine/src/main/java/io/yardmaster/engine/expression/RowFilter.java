@@ -4,7 +4,9 @@ import io.yardmaster.engine.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 
-/** A compiled predicate. Each conjunct sees only the rows that passed the earlier ones. Thread-safe. */
+/**
+ * A compiled predicate. Each conjunct sees only the rows that passed the earlier ones. Thread-safe.
+ */
 public final class RowFilter {
   private final List<Evaluator> conjuncts;
 

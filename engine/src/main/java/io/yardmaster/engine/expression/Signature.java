@@ -7,7 +7,11 @@ import java.util.List;
  * The parameters of a function: {@code leading}, then {@code repeated} from 0 to {@code
  * maxRepeatCount} times, then {@code trailing}.
  */
-public record Signature(List<Parameter> leading, List<Parameter> repeated, int maxRepeatCount, List<Parameter> trailing) {
+public record Signature(
+    List<Parameter> leading,
+    List<Parameter> repeated,
+    int maxRepeatCount,
+    List<Parameter> trailing) {
 
   public static Signature of(Parameter... parameters) {
     return new Signature(List.of(parameters), List.of(), 0, List.of());
@@ -28,7 +32,10 @@ public record Signature(List<Parameter> leading, List<Parameter> repeated, int m
   public boolean acceptsArgumentCount(int argumentCount) {
     int excess = argumentCount - leading.size() - trailing.size();
     return excess == 0
-        || (excess > 0 && maxRepeatCount > 0 && excess % repeated.size() == 0 && excess / repeated.size() <= maxRepeatCount);
+        || (excess > 0
+            && maxRepeatCount > 0
+            && excess % repeated.size() == 0
+            && excess / repeated.size() <= maxRepeatCount);
   }
 
   /** Returns the parameter for argument {@code index} of a call with an accepted argument count. */
@@ -37,7 +44,9 @@ public record Signature(List<Parameter> leading, List<Parameter> repeated, int m
       return leading.get(index);
     }
     int trailingIndex = index - (argumentCount - trailing.size());
-    return trailingIndex >= 0 ? trailing.get(trailingIndex) : repeated.get((index - leading.size()) % repeated.size());
+    return trailingIndex >= 0
+        ? trailing.get(trailingIndex)
+        : repeated.get((index - leading.size()) % repeated.size());
   }
 
   public boolean accepts(List<? extends Expr> arguments) {

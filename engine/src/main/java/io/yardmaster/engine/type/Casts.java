@@ -14,7 +14,9 @@ public final class Casts {
 
   /** Returns null if {@code value} has no counterpart in {@code target}. */
   public static @Nullable Object cast(Object value, DataType source, DataType target) {
-    if (Types.isString(source) || Types.isString(target) || (Types.isTemporal(target) && !Types.isTemporal(source))) {
+    if (Types.isString(source)
+        || Types.isString(target)
+        || (Types.isTemporal(target) && !Types.isTemporal(source))) {
       return TextCodec.parse(TextCodec.format(value, source), target);
     }
     return switch (value) {
@@ -29,7 +31,9 @@ public final class Casts {
   /** Returns null if {@code integer} is outside the range of the integer type {@code target}. */
   static @Nullable Long narrowInteger(BigDecimal integer, DataType target) {
     BigInteger value = integer.toBigInteger();
-    return value.bitLength() < Long.SIZE && Values.isInRange(value.longValue(), target) ? value.longValue() : null;
+    return value.bitLength() < Long.SIZE && Values.isInRange(value.longValue(), target)
+        ? value.longValue()
+        : null;
   }
 
   private static @Nullable Object castTemporal(LocalDateTime value, long number, DataType target) {
@@ -50,13 +54,15 @@ public final class Casts {
     };
   }
 
-  private static @Nullable Object castFloatingPoint(double value, DataType source, DataType target) {
+  private static @Nullable Object castFloatingPoint(
+      double value, DataType source, DataType target) {
     boolean finite = Double.isFinite(value);
     return switch (target.getKind()) {
       case BOOLEAN -> value != 0;
       case FLOAT -> Values.roundToFloat(value);
       case DOUBLE -> value;
-      case DECIMAL -> finite ? Decimals.roundToType(TextCodec.toShortestDecimal(value, source), target) : null;
+      case DECIMAL ->
+          finite ? Decimals.roundToType(TextCodec.toShortestDecimal(value, source), target) : null;
       default -> finite ? narrowInteger(new BigDecimal(Math.rint(value)), target) : null;
     };
   }

@@ -24,7 +24,11 @@ final class DateTimeParser {
             case 8 -> readCompactDate(scanner).atStartOfDay();
             case 14 ->
                 readCompactDate(scanner)
-                    .atTime(scanner.readInteger(2), scanner.readInteger(2), scanner.readInteger(2), readNanos(scanner));
+                    .atTime(
+                        scanner.readInteger(2),
+                        scanner.readInteger(2),
+                        scanner.readInteger(2),
+                        readNanos(scanner));
             default -> null;
           };
       return scanner.isAtEnd() ? dateTime : null;
@@ -39,7 +43,10 @@ final class DateTimeParser {
 
   private static LocalDateTime readDelimited(TextScanner scanner) {
     LocalDate date =
-        LocalDate.of(scanner.readInteger(4), readField(scanner, DATE_SEPARATORS), readField(scanner, DATE_SEPARATORS));
+        LocalDate.of(
+            scanner.readInteger(4),
+            readField(scanner, DATE_SEPARATORS),
+            readField(scanner, DATE_SEPARATORS));
     if (!scanner.skipOneOf(" T")) {
       return date.atStartOfDay();
     }

@@ -18,7 +18,8 @@ public final class Dates {
 
   public static LocalDateTime toDateTime(long micros) {
     int nanos = (int) Math.floorMod(micros, MICROS_PER_SECOND) * 1000;
-    return LocalDateTime.ofEpochSecond(Math.floorDiv(micros, MICROS_PER_SECOND), nanos, ZoneOffset.UTC);
+    return LocalDateTime.ofEpochSecond(
+        Math.floorDiv(micros, MICROS_PER_SECOND), nanos, ZoneOffset.UTC);
   }
 
   /**

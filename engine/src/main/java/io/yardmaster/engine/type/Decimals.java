@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts between {@link BigDecimal} and the 128-bit unscaled values of DECIMAL. */
 public final class Decimals {
   private static final long[] POWERS_OF_TEN =
-      LongStream.iterate(1, power -> power * 10).limit(Types.MAX_SHORT_DECIMAL_PRECISION + 1).toArray();
+      LongStream.iterate(1, power -> power * 10)
+          .limit(Types.MAX_SHORT_DECIMAL_PRECISION + 1)
+          .toArray();
 
   private Decimals() {}
 
@@ -28,7 +30,9 @@ public final class Decimals {
     return new BigDecimal(new BigInteger(bytes), scale);
   }
 
-  /** Rounds half away from zero to the scale of {@code type}; null if that exceeds its precision. */
+  /**
+   * Rounds half away from zero to the scale of {@code type}; null if that exceeds its precision.
+   */
   public static @Nullable BigDecimal roundToType(BigDecimal value, DataType type) {
     BigDecimal rounded = value.setScale(type.getScale(), RoundingMode.HALF_UP);
     return rounded.precision() <= type.getPrecision() ? rounded : null;

@@ -46,7 +46,8 @@ final class NumberParser {
 
   static @Nullable Double parseFloatingPoint(String text, DataType type) {
     if (isNumber(text)) {
-      double value = type.getKind() == TypeKind.FLOAT ? Float.parseFloat(text) : Double.parseDouble(text);
+      double value =
+          type.getKind() == TypeKind.FLOAT ? Float.parseFloat(text) : Double.parseDouble(text);
       return Double.isFinite(value) ? value : null;
     }
     return switch (text.toLowerCase(Locale.ROOT)) {

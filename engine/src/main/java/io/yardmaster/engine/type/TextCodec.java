@@ -50,8 +50,8 @@ public final class TextCodec {
   }
 
   /**
-   * Parses for storage: like {@link #parse}, but also returns null for an integer with a fraction, a
-   * DATE with a time other than midnight, and a BOOLEAN number other than 0 or 1. Excess fraction
+   * Parses for storage: like {@link #parse}, but also returns null for an integer with a fraction,
+   * a DATE with a time other than midnight, and a BOOLEAN number other than 0 or 1. Excess fraction
    * digits of a DECIMAL are still rounded, and those of a DATETIME dropped.
    */
   public static @Nullable Object parseExact(String text, DataType type) {

@@ -1,6 +1,5 @@
 package io.yardmaster.engine.type;
 
-
 /** A cursor for parsing numbers and dates. A method that does not match consumes nothing. */
 public final class TextScanner {
   private final String text;
@@ -48,7 +47,10 @@ public final class TextScanner {
   /** Returns how many ASCII digits come next, up to {@code maxDigitCount}. */
   public int countDigits(int maxDigitCount) {
     int end = position;
-    while (end - position < maxDigitCount && end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+    while (end - position < maxDigitCount
+        && end < text.length()
+        && text.charAt(end) >= '0'
+        && text.charAt(end) <= '9') {
       end++;
     }
     return end - position;

@@ -32,7 +32,11 @@ public final class Types {
 
   public static DataType createDecimal(int precision, int scale) {
     return validate(
-        DataType.newBuilder().setKind(TypeKind.DECIMAL).setPrecision(precision).setScale(scale).build());
+        DataType.newBuilder()
+            .setKind(TypeKind.DECIMAL)
+            .setPrecision(precision)
+            .setScale(scale)
+            .build());
   }
 
   /** Returns {@code type}, or throws INVALID_ARGUMENT if it is not one of rule R3. */
@@ -42,12 +46,17 @@ public final class Types {
     boolean valid =
         switch (type.getKind()) {
           case TYPE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
-          case DECIMAL -> precision >= 1 && precision <= MAX_DECIMAL_PRECISION && scale >= 0 && scale <= precision;
+          case DECIMAL ->
+              precision >= 1
+                  && precision <= MAX_DECIMAL_PRECISION
+                  && scale >= 0
+                  && scale <= precision;
           default -> precision == 0 && scale == 0;
         };
     if (!valid) {
       throw EngineException.invalidArgument(
-          "Invalid type: kind=%s, precision=%d, scale=%d".formatted(type.getKind(), precision, scale));
+          "Invalid type: kind=%s, precision=%d, scale=%d"
+              .formatted(type.getKind(), precision, scale));
     }
     return type;
   }
@@ -107,7 +116,10 @@ public final class Types {
       case INT -> Integer.MAX_VALUE;
       case DATE -> Dates.MAX_DAY;
       case DATETIME -> Dates.MAX_MICROS;
-      case DECIMAL -> getEncodedWidth(type) == 8 ? Decimals.getPowerOfTen(type.getPrecision()) - 1 : Long.MAX_VALUE;
+      case DECIMAL ->
+          getEncodedWidth(type) == 8
+              ? Decimals.getPowerOfTen(type.getPrecision()) - 1
+              : Long.MAX_VALUE;
       default -> Long.MAX_VALUE;
     };
   }
@@ -128,6 +140,23 @@ public final class Types {
     List<DataType> types = new ArrayList<>(first);
     types.addAll(second);
     return Collections.unmodifiableList(types);
+  }
+
+  /** Returns the types of the given columns, or throws INVALID_ARGUMENT if one does not exist. */
+  public static List<DataType> select(List<DataType> types, List<Integer> columnIndexes) {
+    List<DataType> selected = new ArrayList<>(columnIndexes.size());
+    for (int columnIndex : columnIndexes) {
+      checkColumnIndex(types, columnIndex);
+      selected.add(types.get(columnIndex));
+    }
+    return Collections.unmodifiableList(selected);
+  }
+
+  public static void checkColumnIndex(List<DataType> types, int columnIndex) {
+    if (columnIndex < 0 || columnIndex >= types.size()) {
+      throw EngineException.invalidArgument(
+          "No column=%d in an input of %d columns".formatted(columnIndex, types.size()));
+    }
   }
 
   private static DataType createType(TypeKind kind) {

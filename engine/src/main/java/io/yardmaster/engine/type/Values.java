@@ -1,5 +1,7 @@
 package io.yardmaster.engine.type;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.protocol.DataType;
@@ -12,7 +14,6 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Single values as Java objects. Everywhere in the engine, NULL is {@code null} and otherwise:
@@ -61,7 +62,8 @@ public final class Values {
     Literal.Builder literal = Literal.newBuilder();
     switch (normalize(value, type)) {
       case Double number -> literal.setDoubleValue(number);
-      case BigDecimal number -> literal.setDecimalValue(ByteString.copyFrom(number.unscaledValue().toByteArray()));
+      case BigDecimal number ->
+          literal.setDecimalValue(ByteString.copyFrom(number.unscaledValue().toByteArray()));
       case String text -> literal.setStringValue(text);
       default -> literal.setIntegerValue(toLong(value));
     }
@@ -84,9 +86,11 @@ public final class Values {
             BigDecimal rounded = Decimals.roundToType(number, type);
             yield rounded != null && rounded.compareTo(number) == 0 ? rounded : null;
           }
-          case LocalDate date when kind == TypeKind.DATE && isInRange(date.toEpochDay(), type) -> value;
+          case LocalDate date when kind == TypeKind.DATE && isInRange(date.toEpochDay(), type) ->
+              value;
           case LocalDateTime dateTime
-              when kind == TypeKind.DATETIME && isInRange(dateTime.toLocalDate().toEpochDay(), Types.DATE) ->
+              when kind == TypeKind.DATETIME
+                  && isInRange(dateTime.toLocalDate().toEpochDay(), Types.DATE) ->
               dateTime.truncatedTo(ChronoUnit.MICROS);
           case String text when kind == TypeKind.STRING && isWithinSizeLimit(text) -> value;
           default -> null;
@@ -105,7 +109,8 @@ public final class Values {
     return switch (left) {
       case Double number -> compareDoubles(number, (Double) right);
       case BigDecimal number -> number.compareTo((BigDecimal) right);
-      case String text -> Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
+      case String text ->
+          Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
       default -> Long.compare(toLong(left), toLong(right));
     };
   }
@@ -147,7 +152,8 @@ public final class Values {
   }
 
   static boolean isWithinSizeLimit(String text) {
-    return text.length() <= Types.MAX_STRING_BYTES / 3 || text.getBytes(UTF_8).length <= Types.MAX_STRING_BYTES;
+    return text.length() <= Types.MAX_STRING_BYTES / 3
+        || text.getBytes(UTF_8).length <= Types.MAX_STRING_BYTES;
   }
 
   /** Returns null if a finite {@code value} is beyond the range of FLOAT. */

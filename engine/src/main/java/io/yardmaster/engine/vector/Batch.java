@@ -54,6 +54,26 @@ public final class Batch {
     return column;
   }
 
+  /** Returns false only if no value is NULL. */
+  public boolean mayHaveNulls() {
+    for (int index = 0; index < columns.length; index++) {
+      if (getColumn(index).mayHaveNulls()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns true if any column is NULL in {@code row}. */
+  public boolean hasNull(int row) {
+    for (int index = 0; index < columns.length; index++) {
+      if (getColumn(index).isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the given columns, in that order. */
   public Batch selectColumns(List<Integer> indexes) {
     return createLazy(rowCount, indexes.size(), index -> getColumn(indexes.get(index)));
@@ -83,7 +103,9 @@ public final class Batch {
 
   /** Returns the rows from {@code fromRow} up to, but without, {@code toRow}. */
   public Batch slice(int fromRow, int toRow) {
-    return toRow - fromRow == rowCount ? this : selectRows(createRowRange(fromRow, toRow), toRow - fromRow);
+    return toRow - fromRow == rowCount
+        ? this
+        : selectRows(createRowRange(fromRow, toRow), toRow - fromRow);
   }
 
   /** Returns these columns followed by those of {@code other}, which has as many rows. */
@@ -91,7 +113,8 @@ public final class Batch {
     return createLazy(
         rowCount,
         columns.length + other.columns.length,
-        index -> index < columns.length ? getColumn(index) : other.getColumn(index - columns.length));
+        index ->
+            index < columns.length ? getColumn(index) : other.getColumn(index - columns.length));
   }
 
   /** Returns a copy that keeps no other data reachable, and that threads may share. */

@@ -70,7 +70,8 @@ public final class BatchBuilder {
     for (int index = 0; index < columns.length; index++) {
       if (columns[index].size() != rowCount) {
         throw new IllegalStateException(
-            "column=%d has size=%d, expected rowCount=%d".formatted(index, columns[index].size(), rowCount));
+            "column=%d has size=%d, expected rowCount=%d"
+                .formatted(index, columns[index].size(), rowCount));
       }
       vectors[index] = columns[index].build();
     }

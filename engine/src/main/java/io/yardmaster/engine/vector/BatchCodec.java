@@ -10,7 +10,7 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.NoSuchElementException;
 
 /** Converts between {@link Batch} and the batch encoding of rule R3. */
 public final class BatchCodec {
@@ -30,81 +30,15 @@ public final class BatchCodec {
     return encoded.build();
   }
 
-  /** Returns an upper bound, close for many rows, on the serialized size of {@code encode(batch)}. */
-  public static long getEncodedSize(Batch batch) {
-    long rowCount = batch.getRowCount();
-    long byteCount = COLUMN_OVERHEAD_BYTES * (batch.getColumnCount() + 1L);
-    for (int index = 0; index < batch.getColumnCount(); index++) {
-      Vector column = batch.getColumn(index);
-      byteCount += column.mayHaveNulls() ? Math.ceilDiv(rowCount, Byte.SIZE) : 0;
-      byteCount +=
-          column.kind == TypeKind.STRING
-              ? rowCount * Integer.BYTES + sumStringLengths(column)
-              : rowCount * Types.getEncodedWidth(column.type);
-    }
-    return byteCount;
-  }
-
-  /** Throws INVALID_DATA unless {@code batch} is a well-formed encoding of values of {@code types}. */
-  public static Batch decode(ColumnBatch batch, List<DataType> types) {
-    return decodeRows(parseColumns(batch, types), 0, batch.getRowCount());
-  }
-
-  /**
-   * Like {@link #decode}, but lazily and {@link Batch#TARGET_ROW_COUNT} rows at a time: decoded rows
-   * take up to eight times the memory of encoded ones.
-   */
-  public static Iterator<Batch> decodeInChunks(ColumnBatch batch, List<DataType> types) {
-    EncodedColumn[] columns = parseColumns(batch, types);
-    int rowCount = batch.getRowCount();
-    return IntStream.iterate(0, row -> row < rowCount, row -> row + Batch.TARGET_ROW_COUNT)
-        .mapToObj(row -> decodeRows(columns, row, Math.min(rowCount, row + Batch.TARGET_ROW_COUNT)))
-        .iterator();
-  }
-
-  /** Writes {@code slot}, which stands for {@code row} of a fixed-width column, to {@code output}. */
-  static void writeValue(ReadableVector column, int row, long slot, int width, byte[] output, int offset) {
-    if (width > Long.BYTES) {
-      LittleEndian.write(output, offset, Long.BYTES, slot);
-      LittleEndian.write(output, offset + Long.BYTES, Long.BYTES, column.getHighWord(row));
-    } else if (column.kind == TypeKind.FLOAT) {
-      LittleEndian.write(output, offset, width, Float.floatToIntBits((float) Double.longBitsToDouble(slot)));
-    } else {
-      LittleEndian.write(output, offset, width, slot);
-    }
-  }
-
-  private static EncodedColumn[] parseColumns(ColumnBatch batch, List<DataType> types) {
-    if (batch.getRowCount() < 0 || batch.getRowCount() > MAX_ROW_COUNT) {
-      throw EngineException.invalidData("row_count=%d, expected 0 to %d".formatted(batch.getRowCount(), MAX_ROW_COUNT));
-    }
-    if (batch.getColumnsCount() != types.size()) {
-      throw EngineException.invalidData(
-          "The batch has %d columns, expected %d".formatted(batch.getColumnsCount(), types.size()));
-    }
-    EncodedColumn[] columns = new EncodedColumn[types.size()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] = new EncodedColumn(batch.getColumns(index), index, types.get(index), batch.getRowCount());
-    }
-    return columns;
-  }
-
-  private static Batch decodeRows(EncodedColumn[] columns, int fromRow, int toRow) {
-    Vector[] vectors = new Vector[columns.length];
-    for (int index = 0; index < columns.length; index++) {
-      vectors[index] = columns[index].decode(fromRow, toRow);
-    }
-    return Batch.of(toRow - fromRow, vectors);
-  }
-
-  private static ColumnVector encodeColumn(Vector column) {
+  public static ColumnVector encodeColumn(Vector column) {
     ColumnVector.Builder encoded = ColumnVector.newBuilder().setValidity(encodeValidity(column));
     if (column.kind == TypeKind.STRING) {
       byte[] values = new byte[Math.toIntExact(sumStringLengths(column))];
       byte[] offsets = new byte[(column.size + 1) * Integer.BYTES];
       int end = 0;
       for (int row = 0; row < column.size; row++) {
-        System.arraycopy(column.bytes, column.getStringOffset(row), values, end, column.getStringLength(row));
+        System.arraycopy(
+            column.bytes, column.getStringOffset(row), values, end, column.getStringLength(row));
         end += column.getStringLength(row);
         LittleEndian.write(offsets, (row + 1) * Integer.BYTES, Integer.BYTES, end);
       }
@@ -119,6 +53,109 @@ public final class BatchCodec {
       writeValue(column, row, column.slots[row], width, values, row * width);
     }
     return encoded.setValues(UnsafeByteOperations.unsafeWrap(values)).build();
+  }
+
+  /**
+   * Returns an upper bound, close for many rows, on the serialized size of {@code encode(batch)}.
+   */
+  public static long getEncodedSize(Batch batch) {
+    long rowCount = batch.getRowCount();
+    long byteCount = COLUMN_OVERHEAD_BYTES * (batch.getColumnCount() + 1L);
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      Vector column = batch.getColumn(index);
+      byteCount += column.mayHaveNulls() ? Math.ceilDiv(rowCount, Byte.SIZE) : 0;
+      byteCount +=
+          column.kind == TypeKind.STRING
+              ? rowCount * Integer.BYTES + sumStringLengths(column)
+              : rowCount * Types.getEncodedWidth(column.type);
+    }
+    return byteCount;
+  }
+
+  /**
+   * Throws INVALID_DATA unless {@code batch} is a well-formed encoding of values of {@code types}.
+   */
+  public static Batch decode(ColumnBatch batch, List<DataType> types) {
+    return decodeRows(parseColumns(batch, types), 0, batch.getRowCount());
+  }
+
+  /**
+   * Like {@link #decode}, but lazily and {@link Batch#TARGET_ROW_COUNT} rows at a time: decoded
+   * rows take up to eight times the memory of encoded ones.
+   */
+  public static Iterator<Batch> decodeInChunks(ColumnBatch batch, List<DataType> types) {
+    EncodedColumn[] columns = parseColumns(batch, types);
+    int rowCount = batch.getRowCount();
+    return new Iterator<>() {
+      private int nextRow;
+
+      @Override
+      public boolean hasNext() {
+        return nextRow < rowCount;
+      }
+
+      @Override
+      public Batch next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        int fromRow = nextRow;
+        nextRow = Math.min(rowCount, fromRow + Batch.TARGET_ROW_COUNT);
+        return decodeRows(columns, fromRow, nextRow);
+      }
+    };
+  }
+
+  /** Throws INVALID_DATA unless {@code column} encodes {@code rowCount} values of {@code type}. */
+  public static void validateColumn(ColumnVector column, DataType type, int rowCount) {
+    validate(
+        ColumnBatch.newBuilder().setRowCount(rowCount).addColumns(column).build(), List.of(type));
+  }
+
+  /** Throws what {@link #decode} would, without keeping the rows. */
+  public static void validate(ColumnBatch batch, List<DataType> types) {
+    decodeInChunks(batch, types).forEachRemaining(_ -> {});
+  }
+
+  /**
+   * Writes {@code slot}, which stands for {@code row} of a fixed-width column, to {@code output}.
+   */
+  static void writeValue(
+      ReadableVector column, int row, long slot, int width, byte[] output, int offset) {
+    if (width > Long.BYTES) {
+      LittleEndian.write(output, offset, Long.BYTES, slot);
+      LittleEndian.write(output, offset + Long.BYTES, Long.BYTES, column.getHighWord(row));
+    } else if (column.kind == TypeKind.FLOAT) {
+      LittleEndian.write(
+          output, offset, width, Float.floatToIntBits((float) Double.longBitsToDouble(slot)));
+    } else {
+      LittleEndian.write(output, offset, width, slot);
+    }
+  }
+
+  private static EncodedColumn[] parseColumns(ColumnBatch batch, List<DataType> types) {
+    if (batch.getRowCount() < 0 || batch.getRowCount() > MAX_ROW_COUNT) {
+      throw EngineException.invalidData(
+          "row_count=%d, expected 0 to %d".formatted(batch.getRowCount(), MAX_ROW_COUNT));
+    }
+    if (batch.getColumnsCount() != types.size()) {
+      throw EngineException.invalidData(
+          "The batch has %d columns, expected %d".formatted(batch.getColumnsCount(), types.size()));
+    }
+    EncodedColumn[] columns = new EncodedColumn[types.size()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] =
+          new EncodedColumn(batch.getColumns(index), index, types.get(index), batch.getRowCount());
+    }
+    return columns;
+  }
+
+  private static Batch decodeRows(EncodedColumn[] columns, int fromRow, int toRow) {
+    Vector[] vectors = new Vector[columns.length];
+    for (int index = 0; index < columns.length; index++) {
+      vectors[index] = columns[index].decode(fromRow, toRow);
+    }
+    return Batch.of(toRow - fromRow, vectors);
   }
 
   private static ByteString encodeValidity(Vector column) {

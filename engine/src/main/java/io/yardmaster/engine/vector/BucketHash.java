@@ -24,11 +24,14 @@ public final class BucketHash {
   /** Returns the bytes that {@link #getStreams} hashes for a fixed-width value that is not NULL. */
   public static byte[] encodeNormalized(Vector column, int row) {
     byte[] encoding = new byte[Types.getEncodedWidth(column.type)];
-    BatchCodec.writeValue(column, row, getSlot(column, row, /* normalize= */ true), encoding.length, encoding, 0);
+    BatchCodec.writeValue(
+        column, row, getSlot(column, row, /* normalize= */ true), encoding.length, encoding, 0);
     return encoding;
   }
 
-  /** Returns, for each bucket, the ascending indexes of the rows that {@code buckets} puts in it. */
+  /**
+   * Returns, for each bucket, the ascending indexes of the rows that {@code buckets} puts in it.
+   */
   public static int[][] groupRows(int[] buckets, int bucketCount) {
     int[] rowCounts = new int[bucketCount];
     for (int bucket : buckets) {
@@ -66,6 +69,8 @@ public final class BucketHash {
   }
 
   private static long getSlot(Vector column, int row, boolean normalize) {
-    return normalize && column.isFloatingPoint() ? column.getNormalizedSlot(row) : column.slots[row];
+    return normalize && column.isFloatingPoint()
+        ? column.getNormalizedSlot(row)
+        : column.slots[row];
   }
 }

@@ -5,11 +5,11 @@ import io.yardmaster.protocol.TypeKind;
 
 /**
  * Decodes the three buffers of a {@link ColumnVector} that are known to be valid, wherever they lie
- * in a byte array. It allocates nothing, so a scan can gather many small rowsets in one vector.
+ * in a byte array.
  */
-public final class ColumnDecoder {
+final class ColumnDecoder {
   /** The {@code validityOffset} of a column without NULL. */
-  public static final int NO_VALIDITY = -1;
+  static final int NO_VALIDITY = -1;
 
   private ColumnDecoder() {}
 
@@ -17,8 +17,14 @@ public final class ColumnDecoder {
    * Appends the rows from {@code fromRow} up to, but without, {@code toRow} to {@code output}. The
    * offsets locate the buffers in {@code data}; {@code offsetsOffset} is used only for STRING.
    */
-  public static void appendRows(
-      VectorBuilder output, byte[] data, int validityOffset, int valuesOffset, int offsetsOffset, int fromRow, int toRow) {
+  static void appendRows(
+      VectorBuilder output,
+      byte[] data,
+      int validityOffset,
+      int valuesOffset,
+      int offsetsOffset,
+      int fromRow,
+      int toRow) {
     int count = toRow - fromRow;
     int firstOutputRow = output.size;
     int width = Types.getEncodedWidth(output.type);
@@ -43,7 +49,8 @@ public final class ColumnDecoder {
     return (data[validityOffset + (row >>> 3)] & (1 << (row & 7))) != 0;
   }
 
-  private static void appendSlots(VectorBuilder output, byte[] data, int offset, int width, int count) {
+  private static void appendSlots(
+      VectorBuilder output, byte[] data, int offset, int width, int count) {
     long[] slots = output.slots;
     int start = output.size;
     switch (width) {
@@ -78,11 +85,14 @@ public final class ColumnDecoder {
 
   private static void appendWideDecimals(VectorBuilder output, byte[] data, int offset, int count) {
     for (int position = offset; position < offset + count * 16; position += 16) {
-      output.appendDecimal(LittleEndian.readLong(data, position + Long.BYTES), LittleEndian.readLong(data, position));
+      output.appendDecimal(
+          LittleEndian.readLong(data, position + Long.BYTES),
+          LittleEndian.readLong(data, position));
     }
   }
 
-  private static void appendStrings(VectorBuilder output, byte[] data, int valuesOffset, int offsetsOffset, int count) {
+  private static void appendStrings(
+      VectorBuilder output, byte[] data, int valuesOffset, int offsetsOffset, int count) {
     int start = LittleEndian.readInt(data, offsetsOffset);
     int byteCount = LittleEndian.readInt(data, offsetsOffset + count * Integer.BYTES) - start;
     int displacement = output.copyBytes(data, valuesOffset + start, byteCount) - start;

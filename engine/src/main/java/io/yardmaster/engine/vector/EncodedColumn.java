@@ -22,7 +22,8 @@ final class EncodedColumn {
   EncodedColumn(ColumnVector column, int columnIndex, DataType type, int rowCount) {
     this.columnIndex = columnIndex;
     this.type = type;
-    data = column.getValidity().concat(column.getValues()).concat(column.getOffsets()).toByteArray();
+    data =
+        column.getValidity().concat(column.getValues()).concat(column.getOffsets()).toByteArray();
     valuesOffset = column.getValidity().size();
     offsetsOffset = valuesOffset + column.getValues().size();
     validityOffset = valuesOffset == 0 ? ColumnDecoder.NO_VALIDITY : 0;
@@ -40,7 +41,8 @@ final class EncodedColumn {
 
   Vector decode(int fromRow, int toRow) {
     VectorBuilder output = new VectorBuilder(type, toRow - fromRow);
-    ColumnDecoder.appendRows(output, data, validityOffset, valuesOffset, offsetsOffset, fromRow, toRow);
+    ColumnDecoder.appendRows(
+        output, data, validityOffset, valuesOffset, offsetsOffset, fromRow, toRow);
     long minimum = Types.getMinLong(type);
     long maximum = Types.getMaxLong(type);
     for (int row = 0; row < output.size; row++) {
@@ -50,7 +52,8 @@ final class EncodedColumn {
               ? slot >= minimum && slot <= maximum
               : output.getDecimal(row).precision() <= type.getPrecision();
       if (!inRange) {
-        throw createException("value=%s in row=%d is out of range".formatted(output.getDecimal(row), fromRow + row));
+        throw createException(
+            "value=%s in row=%d is out of range".formatted(output.getDecimal(row), fromRow + row));
       }
     }
     return output.build();
@@ -58,14 +61,16 @@ final class EncodedColumn {
 
   private void checkLength(String bufferName, ByteString buffer, int expectedLength) {
     if (buffer.size() != expectedLength) {
-      throw createException("%s has %d bytes, expected %d".formatted(bufferName, buffer.size(), expectedLength));
+      throw createException(
+          "%s has %d bytes, expected %d".formatted(bufferName, buffer.size(), expectedLength));
     }
   }
 
   private void checkStrings(ByteString values, int rowCount) {
     if (readOffset(0) != 0 || readOffset(rowCount) != values.size()) {
       throw createException(
-          "offsets run from %d to %d, expected 0 to %d".formatted(readOffset(0), readOffset(rowCount), values.size()));
+          "offsets run from %d to %d, expected 0 to %d"
+              .formatted(readOffset(0), readOffset(rowCount), values.size()));
     }
     if (!values.isValidUtf8()) {
       throw createException("values is not UTF-8");
@@ -73,10 +78,13 @@ final class EncodedColumn {
     for (int row = 0; row < rowCount; row++) {
       int start = readOffset(row);
       int end = readOffset(row + 1);
-      boolean isNull = validityOffset != ColumnDecoder.NO_VALIDITY && !ColumnDecoder.isValid(data, validityOffset, row);
+      boolean isNull =
+          validityOffset != ColumnDecoder.NO_VALIDITY
+              && !ColumnDecoder.isValid(data, validityOffset, row);
       int maxLength = isNull ? 0 : Math.min(Types.MAX_STRING_BYTES, values.size() - start);
       if (end < start || end - start > maxLength) {
-        throw createException("row=%d has length=%d, expected 0 to %d".formatted(row, (long) end - start, maxLength));
+        throw createException(
+            "row=%d has length=%d, expected 0 to %d".formatted(row, (long) end - start, maxLength));
       }
       if (start < end && (data[valuesOffset + start] & 0xC0) == 0x80) {
         throw createException("row=%d starts inside a UTF-8 sequence".formatted(row));
@@ -89,6 +97,7 @@ final class EncodedColumn {
   }
 
   private EngineException createException(String reason) {
-    return EngineException.invalidData("Invalid column=%d of type=%s: %s".formatted(columnIndex, Types.format(type), reason));
+    return EngineException.invalidData(
+        "Invalid column=%d of type=%s: %s".formatted(columnIndex, Types.format(type), reason));
   }
 }

@@ -71,7 +71,8 @@ public final class KeyTable {
       int mask = entries.length - 1;
       int position = hash & mask;
       long entry = entries[position];
-      while (entry != 0 && !((int) (entry >>> 32) == hash && isEqualKey((int) entry - 1, columns, row))) {
+      while (entry != 0
+          && !((int) (entry >>> 32) == hash && isEqualKey((int) entry - 1, columns, row))) {
         position = (position + 1) & mask;
         entry = entries[position];
       }
@@ -92,7 +93,8 @@ public final class KeyTable {
   private int insertKey(Batch batch, int row, int hash, int position) {
     keys.appendRow(batch, row);
     entries[position] = ((long) hash << 32) | size();
-    int maxSize = entries.length < MAX_SPARSE_CAPACITY ? entries.length / 8 : entries.length / 8 * 5;
+    int maxSize =
+        entries.length < MAX_SPARSE_CAPACITY ? entries.length / 8 : entries.length / 8 * 5;
     if (size() > maxSize) {
       growEntries();
     }
@@ -118,7 +120,12 @@ public final class KeyTable {
   private static void mixColumn(long[] hashes, Vector column) {
     if (column.kind == TypeKind.STRING) {
       for (int row = 0; row < hashes.length; row++) {
-        hashes[row] = mixBytes(hashes[row], column.bytes, column.getStringOffset(row), column.getStringLength(row));
+        hashes[row] =
+            mixBytes(
+                hashes[row],
+                column.bytes,
+                column.getStringOffset(row),
+                column.getStringLength(row));
       }
     } else if (column.isFloatingPoint()) {
       for (int row = 0; row < hashes.length; row++) {

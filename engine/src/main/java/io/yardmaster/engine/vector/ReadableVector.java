@@ -1,5 +1,7 @@
 package io.yardmaster.engine.vector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Decimals;
 import io.yardmaster.engine.type.TextCodec;
@@ -9,7 +11,6 @@ import io.yardmaster.protocol.TypeKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * The values of one column, either complete ({@link Vector}) or growing ({@link VectorBuilder}).
@@ -143,8 +144,12 @@ public abstract sealed class ReadableVector permits Vector, VectorBuilder {
       int start = getStringOffset(row);
       int otherStart = other.getStringOffset(otherRow);
       return Arrays.compareUnsigned(
-          bytes, start, start + getStringLength(row),
-          other.bytes, otherStart, otherStart + other.getStringLength(otherRow));
+          bytes,
+          start,
+          start + getStringLength(row),
+          other.bytes,
+          otherStart,
+          otherStart + other.getStringLength(otherRow));
     }
     if (isFloatingPoint()) {
       return Values.compareDoubles(getDouble(row), other.getDouble(otherRow));

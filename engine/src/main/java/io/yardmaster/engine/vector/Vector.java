@@ -6,14 +6,22 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable column of values. Threads may share it once it is safely published. */
 public final class Vector extends ReadableVector {
-  Vector(DataType type, int size, long[] slots, boolean @Nullable [] nulls, long @Nullable [] highWords, byte[] bytes) {
+  Vector(
+      DataType type,
+      int size,
+      long[] slots,
+      boolean @Nullable [] nulls,
+      long @Nullable [] highWords,
+      byte[] bytes) {
     super(type, size, slots);
     this.nulls = nulls;
     this.highWords = highWords;
     this.bytes = bytes;
   }
 
-  /** Takes ownership of {@code slots}, which hold valid values of a fixed-width type and no NULL. */
+  /**
+   * Takes ownership of {@code slots}, which hold valid values of a fixed-width type and no NULL.
+   */
   public static Vector wrap(DataType type, long[] slots) {
     return new Vector(type, slots.length, slots, null, null, NO_BYTES);
   }
@@ -40,7 +48,8 @@ public final class Vector extends ReadableVector {
       Arrays.fill(repeatedNulls, true);
     }
     long[] repeatedHighWords = highWords == null ? null : repeatWord(highWords[row], count);
-    return new Vector(type, count, repeatWord(slots[row], count), repeatedNulls, repeatedHighWords, bytes);
+    return new Vector(
+        type, count, repeatWord(slots[row], count), repeatedNulls, repeatedHighWords, bytes);
   }
 
   /** Returns the values at the first {@code count} indexes of {@code rows}. Copies no string. */
@@ -53,7 +62,8 @@ public final class Vector extends ReadableVector {
       }
     }
     long[] selectedHighWords = highWords == null ? null : selectWords(highWords, rows, count);
-    return new Vector(type, count, selectWords(slots, rows, count), selectedNulls, selectedHighWords, bytes);
+    return new Vector(
+        type, count, selectWords(slots, rows, count), selectedNulls, selectedHighWords, bytes);
   }
 
   /** Like {@link #select}, but a negative index selects NULL. */

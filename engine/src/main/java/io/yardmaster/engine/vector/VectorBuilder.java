@@ -1,5 +1,7 @@
 package io.yardmaster.engine.vector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
@@ -10,7 +12,6 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * A column that grows. It copies the strings that it is given, so it keeps no source reachable.
@@ -109,7 +110,10 @@ public final class VectorBuilder extends ReadableVector {
   /** Appends all the values of a vector of the same type. */
   public void appendAll(Vector source) {
     reserveRows(source.size);
-    if (kind != TypeKind.STRING && source.nulls == null && source.highWords == null && highWords == null) {
+    if (kind != TypeKind.STRING
+        && source.nulls == null
+        && source.highWords == null
+        && highWords == null) {
       System.arraycopy(source.slots, 0, slots, size, source.size);
       size += source.size;
       return;
@@ -125,7 +129,8 @@ public final class VectorBuilder extends ReadableVector {
     long highWord = source.getHighWord(sourceRow);
     if (kind == TypeKind.STRING) {
       int length = source.getStringLength(sourceRow);
-      slot = toStringSlot(copyBytes(source.bytes, source.getStringOffset(sourceRow), length), length);
+      slot =
+          toStringSlot(copyBytes(source.bytes, source.getStringOffset(sourceRow), length), length);
       garbageByteCount += getStringLength(row);
     }
     slots[row] = slot;
@@ -159,7 +164,8 @@ public final class VectorBuilder extends ReadableVector {
   public static void checkStringLength(long byteCount) {
     if (byteCount > Types.MAX_STRING_BYTES) {
       throw EngineException.evaluationError(
-          "A string of at least %d bytes exceeds the limit of %d".formatted(byteCount, Types.MAX_STRING_BYTES));
+          "A string of at least %d bytes exceeds the limit of %d"
+              .formatted(byteCount, Types.MAX_STRING_BYTES));
     }
   }
 
@@ -230,7 +236,10 @@ public final class VectorBuilder extends ReadableVector {
     garbageByteCount = 0;
     for (int row = 0; row < size; row++) {
       int rowLength = getStringLength(row);
-      slots[row] = rowLength == 0 ? 0 : toStringSlot(copyBytes(oldBytes, getStringOffset(row), rowLength), rowLength);
+      slots[row] =
+          rowLength == 0
+              ? 0
+              : toStringSlot(copyBytes(oldBytes, getStringOffset(row), rowLength), rowLength);
     }
   }
 

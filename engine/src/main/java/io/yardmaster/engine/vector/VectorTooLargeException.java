@@ -8,6 +8,9 @@ public final class VectorTooLargeException extends EngineException {
   private static final long serialVersionUID = 1;
 
   VectorTooLargeException(long byteCount, int maxByteCount) {
-    super(Status.MEMORY_LIMIT, "A string column of byteCount=%d exceeds maxByteCount=%d".formatted(byteCount, maxByteCount));
+    super(
+        Status.MEMORY_LIMIT,
+        "A string column of byteCount=%d exceeds maxByteCount=%d"
+            .formatted(byteCount, maxByteCount));
   }
 }

@@ -1,0 +1,31 @@
+package io.yardmaster.engine.operator;
+
+/** The part of a {@link MemoryPool} that one operator holds. Not thread-safe. */
+public final class MemoryReservation {
+  private final MemoryPool pool;
+  private long reservedBytes;
+  private long peakBytes;
+
+  MemoryReservation(MemoryPool pool) {
+    this.pool = pool;
+  }
+
+  /** Sets the total that the owner holds. Throws MEMORY_LIMIT if the pool cannot grant it. */
+  public void resize(long byteCount) {
+    if (byteCount > reservedBytes) {
+      pool.reserve(byteCount - reservedBytes);
+    } else if (byteCount < reservedBytes) {
+      pool.release(reservedBytes - byteCount);
+    }
+    reservedBytes = byteCount;
+    peakBytes = Math.max(peakBytes, byteCount);
+  }
+
+  public void release() {
+    resize(0);
+  }
+
+  public long getPeakBytes() {
+    return peakBytes;
+  }
+}
