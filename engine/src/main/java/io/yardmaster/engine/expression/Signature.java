@@ -2,6 +2,7 @@ package io.yardmaster.engine.expression;
 
 import io.yardmaster.protocol.DataType;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The parameters of a function: {@code leading}, then {@code repeated} from 0 to {@code
@@ -60,7 +61,7 @@ public record Signature(
       if (parameter == Parameter.T && sharedType == null) {
         sharedType = type;
       }
-      if (parameter == Parameter.T ? !type.equals(sharedType) : !parameter.accepts(type)) {
+      if (parameter == Parameter.T ? !Objects.equals(type, sharedType) : !parameter.accepts(type)) {
         return false;
       }
     }

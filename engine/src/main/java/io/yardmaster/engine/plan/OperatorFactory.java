@@ -4,6 +4,7 @@ import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCodec;
+import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.engine.expression.RowFilter;
 import io.yardmaster.engine.operator.Accumulator;
 import io.yardmaster.engine.operator.Aggregator;
@@ -27,21 +28,23 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Expression;
-import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.ScanReplicas;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Validates the nodes of one plan and creates their operators. */
-public final class OperatorFactory { private final List<ScanReplicas> scanReplicas;
+public final class OperatorFactory {
+  private final List<ScanReplicas> scanReplicas;
   private final ExecutionContext context;
 
-  public OperatorFactory(List<ScanReplicas> scanReplicas, ExecutionContext context) { this.scanReplicas = scanReplicas;
+  public OperatorFactory(List<ScanReplicas> scanReplicas, ExecutionContext context) {
+    this.scanReplicas = scanReplicas;
     this.context = context;
   }
 
   /** Returns the operator of {@code node} over {@code inputs}, or throws INVALID_ARGUMENT. */
- public Operator createOperator(
+  public Operator createOperator(
       PlanNode node, List<? extends Operator> inputs, MemoryReservation memory) {
     checkInputCount(node, inputs.size());
     return switch (node.getOperatorCase()) {
@@ -57,7 +60,14 @@ public final class OperatorFactory { private final List<ScanReplicas> scanReplic
               compileFilter(node.getFilter().getPredicate(), inputs.getFirst().getTypes()));
       case PROJECT -> createProject(node.getProject(), inputs.getFirst());
       case AGGREGATE -> createAggregate(node.getAggregate(), inputs.getFirst(), memory);
-      case JOIN -> createJoin(node.getJoin(), inputs.getFirst(), inputs.getLast(), memory);
+      case JOIN ->
+          createJoin(
+              node.getJoin(),
+              inputs.getFirst(),
+              inputs.getLast(),
+              memory,
+              context.compiler(),
+              context.cancellationCheck());
       case SORT -> createSort(node.getSort(), inputs.getFirst(), memory);
       case UNION_ALL -> new UnionAllOperator(inputs.getFirst().getTypes(), inputs);
       case OPERATOR_NOT_SET -> throw EngineException.invalidArgument("A plan node has no operator");
@@ -140,15 +150,18 @@ public final class OperatorFactory { private final List<ScanReplicas> scanReplic
         input, new Aggregator(input.getTypes(), aggregate.getGroupColumnsList(), calls), memory);
   }
 
-  private Operator createJoin(
-      PlanNode.Join join, Operator left, Operator right, MemoryReservation memory) {
+  public static Operator createJoin(
+      PlanNode.Join join,
+      Operator left,
+      Operator right,
+      MemoryReservation memory,
+      ExpressionCompiler compiler,
+      Runnable cancellationCheck) {
     Evaluator residual =
         join.hasResidual()
-            ? context
-                .compiler()
-                .compilePredicate(
-                    ExpressionCodec.decode(join.getResidual()),
-                    Types.concat(left.getTypes(), right.getTypes()))
+            ? compiler.compilePredicate(
+                ExpressionCodec.decode(join.getResidual()),
+                Types.concat(left.getTypes(), right.getTypes()))
             : null;
     JoinCondition condition = new JoinCondition(join.getKeysList(), residual);
     List<DataType> leftKeyTypes = Types.select(left.getTypes(), condition.getLeftColumns());
@@ -162,14 +175,13 @@ public final class OperatorFactory { private final List<ScanReplicas> scanReplic
       case INNER, LEFT, RIGHT, FULL ->
           new HashJoinOperator(join.getKind(), left, right, condition, memory);
       case SEMI, ANTI, MARK ->
-          new SemiJoinOperator(
-              join.getKind(), left, right, condition, memory, context.cancellationCheck());
+          new SemiJoinOperator(join.getKind(), left, right, condition, memory, cancellationCheck);
       case KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw EngineException.invalidArgument("Unknown join kind=" + join.getKindValue());
     };
   }
 
-  private static Operator createSort(PlanNode.Sort sort, Operator input, MemoryReservation memory) {
+  public static Operator createSort(PlanNode.Sort sort, Operator input, MemoryReservation memory) {
     long offset = sort.getOffset();
     long limit = sort.hasLimit() ? sort.getLimit() : LimitOperator.NO_LIMIT;
     if (offset < 0 || limit < 0) {

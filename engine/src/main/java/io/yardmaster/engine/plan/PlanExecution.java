@@ -27,7 +27,7 @@ public final class PlanExecution implements Operator {
 
   /** Opens the sources of {@code plan}, or throws INVALID_ARGUMENT and leaves none of them open. */
   public static PlanExecution open(Plan plan, ExecutionContext context) {
-    OperatorFactory factory = new OperatorFactory(plan, context);
+    OperatorFactory factory = new OperatorFactory(plan.getScanReplicasList(), context);
     FlatTreeReader<PlanNodeOperator> tree = new FlatTreeReader<>("plan", plan.getNodesCount());
     List<PlanNodeOperator> nodes = new ArrayList<>(plan.getNodesCount());
     try {
@@ -36,9 +36,10 @@ public final class PlanExecution implements Operator {
             node.getInputsList(),
             inputs -> {
               MemoryReservation memory = context.memory().createReservation();
+              Operator operator = factory.createOperator(node, inputs, memory);
               nodes.add(
                   new PlanNodeOperator(
-                      factory.createOperator(node, inputs, memory), inputs, memory, context));
+                      operator, inputs, memory, context.cancellationCheck(), context.nanoClock()));
               return nodes.getLast();
             });
       }

@@ -6,31 +6,35 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.OperatorStatistics;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the operator of one plan node: checks for cancellation, skips empty batches, keeps
  * statistics, and closes the operator as soon as it ends.
  */
-final class PlanNodeOperator implements Operator {
+public final class PlanNodeOperator implements Operator {
   private final Operator operator;
   private final List<DataType> types;
   private final List<PlanNodeOperator> inputs;
   private final MemoryReservation memory;
-  private final ExecutionContext context;
+  private final Runnable cancellationCheck;
+  private final LongSupplier nanoClock;
   private long outputRowCount;
   private long inclusiveNanos;
   private boolean closed;
 
-  PlanNodeOperator(
+  public PlanNodeOperator(
       Operator operator,
       List<PlanNodeOperator> inputs,
       MemoryReservation memory,
-      ExecutionContext context) {
+      Runnable cancellationCheck,
+      LongSupplier nanoClock) {
     this.operator = operator;
     this.inputs = inputs;
     this.memory = memory;
-    this.context = context;
+    this.cancellationCheck = cancellationCheck;
+    this.nanoClock = nanoClock;
     types = operator.getTypes();
   }
 
@@ -44,10 +48,10 @@ final class PlanNodeOperator implements Operator {
     if (closed) {
       return null;
     }
-    long startNanos = context.nanoClock().getAsLong();
+    long startNanos = nanoClock.getAsLong();
     Batch batch;
     do {
-      context.cancellationCheck().run();
+      cancellationCheck.run();
       batch = operator.readBatch();
     } while (batch != null && batch.getRowCount() == 0);
     if (batch == null) {
@@ -55,7 +59,7 @@ final class PlanNodeOperator implements Operator {
     } else {
       outputRowCount += batch.getRowCount();
     }
-    inclusiveNanos += context.nanoClock().getAsLong() - startNanos;
+    inclusiveNanos += nanoClock.getAsLong() - startNanos;
     return batch;
   }
 
@@ -67,7 +71,7 @@ final class PlanNodeOperator implements Operator {
     }
   }
 
-  OperatorStatistics getStatistics() {
+  public OperatorStatistics getStatistics() {
     long elapsedNanos = inclusiveNanos;
     for (PlanNodeOperator input : inputs) {
       elapsedNanos -= input.inclusiveNanos;

@@ -24,7 +24,7 @@ final class NumberParser {
     }
     BigDecimal number = new BigDecimal(text);
     boolean value = number.signum() != 0;
-    return exact && value && number.compareTo(BigDecimal.ONE) != 0 ? null : value;
+    return (exact && value && number.compareTo(BigDecimal.ONE) != 0) ? null : value;
   }
 
   static @Nullable Long parseInteger(String text, DataType type, boolean exact) {
@@ -37,7 +37,9 @@ final class NumberParser {
     }
     BigDecimal number = new BigDecimal(text);
     BigDecimal truncated = number.setScale(0, RoundingMode.DOWN);
-    return exact && truncated.compareTo(number) != 0 ? null : Casts.narrowInteger(truncated, type);
+    return (exact && truncated.compareTo(number) != 0)
+        ? null
+        : Casts.narrowInteger(truncated, type);
   }
 
   static @Nullable BigDecimal parseDecimal(String text, DataType type) {

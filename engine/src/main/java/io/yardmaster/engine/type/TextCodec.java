@@ -106,8 +106,9 @@ public final class TextCodec {
     appendPadded(text.append(' '), dateTime.getHour(), 2);
     appendPadded(text.append(':'), dateTime.getMinute(), 2);
     appendPadded(text.append(':'), dateTime.getSecond(), 2);
-    if (dateTime.getNano() != 0) {
-      appendPadded(text.append('.'), dateTime.getNano() / 1000, 6);
+    int microsecond = dateTime.getNano() / 1000;
+    if (microsecond != 0) {
+      appendPadded(text.append('.'), microsecond, 6);
     }
     return text.toString();
   }

@@ -5,11 +5,11 @@ import io.yardmaster.protocol.TypeKind;
 
 /**
  * Decodes the three buffers of a {@link ColumnVector} that are known to be valid, wherever they lie
- * in a byte array.
+ * in a byte array. It allocates nothing, so a scan can gather many small rowsets in one vector.
  */
-final class ColumnDecoder {
+public final class ColumnDecoder {
   /** The {@code validityOffset} of a column without NULL. */
-  static final int NO_VALIDITY = -1;
+  public static final int NO_VALIDITY = -1;
 
   private ColumnDecoder() {}
 
@@ -17,7 +17,7 @@ final class ColumnDecoder {
    * Appends the rows from {@code fromRow} up to, but without, {@code toRow} to {@code output}. The
    * offsets locate the buffers in {@code data}; {@code offsetsOffset} is used only for STRING.
    */
-  static void appendRows(
+  public static void appendRows(
       VectorBuilder output,
       byte[] data,
       int validityOffset,

@@ -5,27 +5,27 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Reads and writes little-endian integers in byte arrays. */
-final class LittleEndian {
+public final class LittleEndian {
   private static final VarHandle SHORTS = createView(short[].class);
   private static final VarHandle INTS = createView(int[].class);
   private static final VarHandle LONGS = createView(long[].class);
 
   private LittleEndian() {}
 
-  static short readShort(byte[] bytes, int offset) {
+  public static short readShort(byte[] bytes, int offset) {
     return (short) SHORTS.get(bytes, offset);
   }
 
-  static int readInt(byte[] bytes, int offset) {
+  public static int readInt(byte[] bytes, int offset) {
     return (int) INTS.get(bytes, offset);
   }
 
-  static long readLong(byte[] bytes, int offset) {
+  public static long readLong(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
   }
 
   /** Writes the low {@code width} (1, 2, 4 or 8) bytes of {@code value}. */
-  static void write(byte[] bytes, int offset, int width, long value) {
+  public static void write(byte[] bytes, int offset, int width, long value) {
     switch (width) {
       case 1 -> bytes[offset] = (byte) value;
       case 2 -> SHORTS.set(bytes, offset, (short) value);
