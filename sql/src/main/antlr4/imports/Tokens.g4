@@ -1,0 +1,42 @@
+// The tokens that are not keywords or punctuation.
+lexer grammar Tokens;
+
+STRING_LITERAL
+  : '\'' ('\\' . | '\'\'' | ~['\\])* '\''
+  | '"' ('\\' . | '""' | ~["\\])* '"'
+  ;
+
+HEX_LITERAL: 'X\'' ([0-9A-F] [0-9A-F])* '\'' | '0X' ([0-9A-F] [0-9A-F])+;
+
+INTEGER_LITERAL: DIGITS;
+
+DECIMAL_LITERAL: FRACTION;
+
+DOUBLE_LITERAL: (DIGITS | FRACTION) 'E' [+-]? DIGITS;
+
+IDENTIFIER: LETTER (LETTER | [0-9$])*;
+
+QUOTED_IDENTIFIER: '`' ('``' | ~'`')+ '`';
+
+SYSTEM_VARIABLE: '@@' (IDENTIFIER '.')? IDENTIFIER;
+
+// No rule accepts this token. Without it, 1st would be read as the number 1 with the alias st.
+MALFORMED_NUMBER: DIGITS LETTER (LETTER | [0-9])*;
+
+// As in MySQL, 1--1 is a subtraction: a comment needs whitespace after its dashes.
+LINE_COMMENT: ('--' ([ \t] ~[\r\n]* | [\r\n] | EOF) | '#' ~[\r\n]*) -> skip;
+
+BLOCK_COMMENT: '/*' COMMENT_BODY '*'+ '/' -> skip;
+
+// Consuming the rest of the input keeps lexing linear when it has many comment openers.
+UNTERMINATED_COMMENT: '/*' COMMENT_BODY '*'*;
+
+WHITESPACE: [ \t\r\n\f]+ -> skip;
+
+// Leaves the error, with its position, to the parser.
+UNEXPECTED_CHARACTER: .;
+
+fragment COMMENT_BODY: (~'*' | '*'+ ~[*/])*;
+fragment DIGITS: [0-9]+;
+fragment FRACTION: DIGITS '.' [0-9]* | '.' DIGITS;
+fragment LETTER options { caseInsensitive = false; }: [A-Za-z_\u{80}-\u{10FFFF}];

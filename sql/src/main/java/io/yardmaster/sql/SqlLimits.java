@@ -1,0 +1,32 @@
+package io.yardmaster.sql;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+
+/**
+ * Limits on a statement's text. They bound the time and memory of parsing, and the stack depth of
+ * every recursive pass over a syntax tree.
+ */
+public final class SqlLimits {
+  public static final int MAX_TEXT_LENGTH = 16 << 20;
+  public static final int MAX_TOKEN_COUNT = 1_000_000;
+
+  /** Parentheses and CASE expressions inside each other. */
+  public static final int MAX_NESTING_DEPTH = 64;
+
+  /** Levels of a syntax tree. AND, OR, IN and UNION lists take one level, however long they are. */
+  public static final int MAX_TREE_DEPTH = 200;
+
+  public static final int MAX_GROUPING_SETS = 64;
+
+  private SqlLimits() {}
+
+  /** Refuses the statement if {@code actual} exceeds {@code limit}. */
+  public static void checkLimit(String quantity, long actual, long limit) {
+    if (actual > limit) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Statement is too complex: %s exceeds the limit of %d".formatted(quantity, limit));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.yardmaster.sql;
+
+import io.yardmaster.sql.grammar.SqlLexer;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.WritableToken;
+import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tokenized SQL text. Tokenizing is much cheaper than parsing, and is all that a look-up in the
+ * plan cache needs. Immutable.
+ */
+public final class SqlText {
+  static final int LEFT_PARENTHESIS = findTokenType("(");
+  private static final int SEMICOLON = findTokenType(";");
+  private static final int QUESTION_MARK = findTokenType("?");
+  private static final int SELECT = findTokenType("SELECT");
+  private static final int WITH = findTokenType("WITH");
+
+  private final String sql;
+  private final List<Token> tokens;
+  private final int[] parameterTokenIndexes;
+
+  /**
+   * A statement with its literals and parameters taken out.
+   *
+   * @param segments the exact text before, between and after the arguments, without the comments
+   *     that precede or follow the statement
+   * @param arguments a Constant or Parameter for each token that was taken out
+   */
+  public record Normalized(List<String> segments, List<SqlExpression> arguments) {}
+
+  private SqlText(String sql, List<Token> tokens, int[] parameterTokenIndexes) {
+    this.sql = sql;
+    this.tokens = tokens;
+    this.parameterTokenIndexes = parameterTokenIndexes;
+  }
+
+  /** Fails only if {@code sql} exceeds {@link SqlLimits}; invalid characters fail the parser. */
+  public static SqlText tokenize(String sql) {
+    SqlLimits.checkLimit("the text length", sql.length(), SqlLimits.MAX_TEXT_LENGTH);
+    SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
+    List<Token> tokens = new ArrayList<>();
+    IntStream.Builder parameterTokenIndexes = IntStream.builder();
+    WritableToken token;
+    do {
+      SqlLimits.checkLimit("the token count", tokens.size(), SqlLimits.MAX_TOKEN_COUNT);
+      token = (WritableToken) lexer.nextToken();
+      token.setTokenIndex(tokens.size());
+      if (token.getType() == QUESTION_MARK) {
+        parameterTokenIndexes.add(tokens.size());
+      }
+      tokens.add(token);
+    } while (token.getType() != Token.EOF);
+    return new SqlText(sql, tokens, parameterTokenIndexes.build().toArray());
+  }
+
+  /** Returns the type that ANTLR assigned to an inline keyword or punctuation mark. */
+  static int findTokenType(String text) {
+    return IntStream.rangeClosed(1, SqlLexer.VOCABULARY.getMaxTokenType())
+        .filter(type -> ("'" + text + "'").equals(SqlLexer.VOCABULARY.getLiteralName(type)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public String sql() {
+    return sql;
+  }
+
+  /** Returns the tokens, of which the last is EOF. */
+  List<Token> tokens() {
+    return tokens;
+  }
+
+  public int parameterCount() {
+    return parameterTokenIndexes.length;
+  }
+
+  /** Returns whether the text has nothing but whitespace, comments and semicolons. */
+  public boolean isEmpty() {
+    return tokens.stream().allMatch(SqlText::isTerminator);
+  }
+
+  /** Returns whether the first token is one that only a query starts with. */
+  public boolean isQuery() {
+    int type = tokens.getFirst().getType();
+    return type == SELECT || type == WITH || type == LEFT_PARENTHESIS;
+  }
+
+  /** Splits the text at semicolons, and omits empty statements. */
+  public List<SqlText> splitStatements() {
+    List<SqlText> statements = new ArrayList<>();
+    int first = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      if (!isTerminator(tokens.get(index))) {
+        continue;
+      }
+      if (index > first) {
+        boolean isWholeText = first == 0 && index >= tokens.size() - 2;
+        statements.add(isWholeText ? this : tokenize(getText(getStart(first), getEnd(index - 1))));
+      }
+      first = index + 1;
+    }
+    return statements;
+  }
+
+  /** Separates the literals and parameters from the rest of the text. */
+  public Normalized normalize() {
+    List<String> segments = new ArrayList<>();
+    List<SqlExpression> arguments = new ArrayList<>();
+    int segmentStart = getStart(0);
+    int end = segmentStart;
+    for (int index = 0; index < tokens.size() - 1; index++) {
+      end = getEnd(index);
+      SqlExpression argument = decodeArgument(tokens.get(index));
+      if (argument != null) {
+        segments.add(getText(segmentStart, getStart(index)));
+        arguments.add(argument);
+        segmentStart = end;
+      }
+    }
+    segments.add(getText(segmentStart, end));
+    return new Normalized(segments, arguments);
+  }
+
+  /** Returns the Constant or Parameter that {@code token} denotes, or null for other tokens. */
+  @Nullable SqlExpression decodeArgument(Token token) {
+    int tokenIndex = token.getTokenIndex();
+    if (token.getType() == QUESTION_MARK) {
+      return new SqlExpression.Parameter(
+          Arrays.binarySearch(parameterTokenIndexes, tokenIndex), tokenIndex);
+    }
+    Object value = Syntax.decodeLiteral(token);
+    return value == null ? null : new SqlExpression.Constant(value, tokenIndex);
+  }
+
+  private static boolean isTerminator(Token token) {
+    return token.getType() == SEMICOLON || token.getType() == Token.EOF;
+  }
+
+  private int getStart(int tokenIndex) {
+    return tokens.get(tokenIndex).getStartIndex();
+  }
+
+  private int getEnd(int tokenIndex) {
+    return tokens.get(tokenIndex).getStopIndex() + 1;
+  }
+
+  /** The offsets count code points, so they are not offsets into {@link #sql}. */
+  private String getText(int start, int end) {
+    return tokens.getFirst().getInputStream().getText(new Interval(start, end - 1));
+  }
+
+  @Override
+  public String toString() {
+    return sql;
+  }
+}

@@ -1,0 +1,258 @@
+package io.yardmaster.sql;
+
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeIdentifiers;
+import static io.yardmaster.sql.Syntax.decodeKeyword;
+import static io.yardmaster.sql.Syntax.decodeName;
+
+import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.QueryBody;
+import io.yardmaster.sql.tree.QueryBody.SetOperator;
+import io.yardmaster.sql.tree.SelectItem;
+import io.yardmaster.sql.tree.SortItem;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.sql.tree.TableReference;
+import io.yardmaster.sql.tree.TableReference.JoinType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parse tree of one statement to syntax trees. Not thread-safe. */
+public final class SyntaxTreeBuilder {
+  private final SqlText text;
+  private final ExpressionTreeBuilder expressions;
+  private int depth;
+
+  public SyntaxTreeBuilder(SqlText text) {
+    this.text = text;
+    this.expressions = new ExpressionTreeBuilder(text, this);
+  }
+
+  public SqlExpression buildExpression(SqlParser.ExpressionContext context) {
+    return expressions.visit(context);
+  }
+
+  public List<SqlExpression> buildExpressions(SqlParser.@Nullable ExpressionListContext context) {
+    return context == null
+        ? List.of()
+        : context.expression().stream().map(this::buildExpression).toList();
+  }
+
+  public Query buildQuery(SqlParser.QueryContext context) {
+    if (context.recursive != null) {
+      throw Syntax.createUnsupportedError("WITH RECURSIVE");
+    }
+    SqlParser.LimitContext limit = context.limit();
+    return new Query(
+        context.namedQuery().stream().map(this::buildNamedQuery).toList(),
+        buildBody(context.queryTerm()),
+        buildSortItems(context.orderBy()),
+        limit == null || limit.offset == null ? null : text.decodeArgument(limit.offset.start),
+        limit == null ? null : text.decodeArgument(limit.count.start));
+  }
+
+  /** Runs {@code builder} for a subtree that lies {@code levelCount} levels further down. */
+  <T> T buildNested(int levelCount, Supplier<T> builder) {
+    depth += levelCount;
+    SqlLimits.checkLimit("the depth of the syntax tree", depth, SqlLimits.MAX_TREE_DEPTH);
+    T subtree = builder.get();
+    depth -= levelCount;
+    return subtree;
+  }
+
+  List<SortItem> buildSortItems(SqlParser.@Nullable OrderByContext context) {
+    return context == null
+        ? List.of()
+        : context.sortItem().stream().map(this::buildSortItem).toList();
+  }
+
+  private SortItem buildSortItem(SqlParser.SortItemContext context) {
+    boolean descending = context.descending != null;
+    boolean nullsFirst =
+        context.nulls == null ? !descending : decodeKeyword(context.nulls).equals("first");
+    return new SortItem(buildExpression(context.expression()), descending, nullsFirst);
+  }
+
+  private Query.NamedQuery buildNamedQuery(SqlParser.NamedQueryContext context) {
+    return new Query.NamedQuery(
+        decodeIdentifier(context.identifier()),
+        decodeIdentifiers(context.identifierList()),
+        buildQuery(context.query()));
+  }
+
+  private QueryBody buildBody(SqlParser.QueryTermContext context) {
+    return switch (context) {
+      case SqlParser.SelectTermContext term -> buildSelect(term.select());
+      case SqlParser.NestedTermContext term -> buildQuery(term.query());
+      default -> buildNested(1, () -> buildSetOperation((SqlParser.SetOperationContext) context));
+    };
+  }
+
+  /** Flattens a left-deep chain of one operator without recursion. */
+  private QueryBody buildSetOperation(SqlParser.SetOperationContext context) {
+    List<QueryBody> operands = new ArrayList<>();
+    SqlParser.QueryTermContext remainder = context;
+    while (remainder instanceof SqlParser.SetOperationContext operation
+        && getOperator(operation) == getOperator(context)
+        && hasAllQuantifier(operation) == hasAllQuantifier(context)) {
+      operands.add(buildBody(operation.right));
+      remainder = operation.left;
+    }
+    operands.add(buildBody(remainder));
+    return new QueryBody.SetOperation(
+        getOperator(context), hasAllQuantifier(context), List.copyOf(operands.reversed()));
+  }
+
+  private static SetOperator getOperator(SqlParser.SetOperationContext context) {
+    return switch (decodeKeyword(context.operator)) {
+      case "union" -> SetOperator.UNION;
+      case "intersect" -> SetOperator.INTERSECT;
+      default -> SetOperator.EXCEPT;
+    };
+  }
+
+  private static boolean hasAllQuantifier(SqlParser.SetOperationContext context) {
+    return context.setQuantifier() != null && !isDistinct(context.setQuantifier());
+  }
+
+  static boolean isDistinct(SqlParser.@Nullable SetQuantifierContext context) {
+    return context != null && context.distinct != null;
+  }
+
+  private QueryBody buildSelect(SqlParser.SelectContext context) {
+    List<SqlParser.JoinedRelationContext> from = context.joinedRelation();
+    return new QueryBody.Select(
+        isDistinct(context.setQuantifier()),
+        context.selectItem().stream().map(this::buildSelectItem).toList(),
+        from.isEmpty() ? null : buildCrossJoins(from),
+        context.where == null ? null : buildExpression(context.where),
+        context.groupBy() == null ? List.of() : buildGroupingSets(context.groupBy()),
+        context.having == null ? null : buildExpression(context.having));
+  }
+
+  private SelectItem buildSelectItem(SqlParser.SelectItemContext context) {
+    if (context instanceof SqlParser.AllColumnsContext all) {
+      return new SelectItem.AllColumns(
+          all.qualifiedName() == null ? List.of() : decodeName(all.qualifiedName()));
+    }
+    SqlParser.SingleColumnContext column = (SqlParser.SingleColumnContext) context;
+    return new SelectItem.SingleColumn(
+        buildExpression(column.expression()),
+        column.STRING_LITERAL() == null
+            ? decodeAlias(column.identifier())
+            : Syntax.decodeString(column.STRING_LITERAL().getSymbol()),
+        Syntax.getSourceText(column.expression()));
+  }
+
+  private static @Nullable String decodeAlias(SqlParser.@Nullable IdentifierContext context) {
+    return context == null ? null : decodeIdentifier(context);
+  }
+
+  private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext context) {
+    if (context instanceof SqlParser.GroupingKeysContext list) {
+      List<SqlExpression> keys = buildExpressions(list.expressionList());
+      return list.rollup == null ? List.of(keys) : expandRollup(keys);
+    }
+    if (context instanceof SqlParser.RollupOrCubeContext list) {
+      List<SqlExpression> keys = buildExpressions(list.expressionList());
+      return decodeKeyword(list.kind).equals("cube") ? expandCube(keys) : expandRollup(keys);
+    }
+    var sets = ((SqlParser.GroupingSetsContext) context).groupingSet();
+    checkGroupingSetCount(sets.size());
+    return sets.stream()
+        .map(
+            set ->
+                set.qualifiedName() == null
+                    ? buildExpressions(set.expressionList())
+                    : List.<SqlExpression>of(
+                        new SqlExpression.ColumnName(decodeName(set.qualifiedName()))))
+        .toList();
+  }
+
+  private static List<List<SqlExpression>> expandRollup(List<SqlExpression> keys) {
+    checkGroupingSetCount(keys.size() + 1L);
+    return IntStream.rangeClosed(0, keys.size())
+        .mapToObj(omittedCount -> keys.subList(0, keys.size() - omittedCount))
+        .toList();
+  }
+
+  private static List<List<SqlExpression>> expandCube(List<SqlExpression> keys) {
+    checkGroupingSetCount(1L << Math.min(keys.size(), Integer.SIZE));
+    return IntStream.range(0, 1 << keys.size())
+        .mapToObj(
+            omittedMask ->
+                IntStream.range(0, keys.size())
+                    .filter(index -> (omittedMask & (1 << index)) == 0)
+                    .mapToObj(keys::get)
+                    .toList())
+        .toList();
+  }
+
+  private static void checkGroupingSetCount(long setCount) {
+    SqlLimits.checkLimit("the number of grouping sets", setCount, SqlLimits.MAX_GROUPING_SETS);
+  }
+
+  private TableReference buildCrossJoins(List<SqlParser.JoinedRelationContext> relations) {
+    return buildNested(
+        relations.size() - 1,
+        () ->
+            relations.stream()
+                .map(relation -> buildNested(relation.join().size(), () -> buildJoins(relation)))
+                .reduce(
+                    (left, right) ->
+                        new TableReference.Join(
+                            JoinType.INNER, left, right, false, List.of(), null))
+                .orElseThrow());
+  }
+
+  private TableReference buildJoins(SqlParser.JoinedRelationContext context) {
+    TableReference result = buildRelation(context.relation());
+    for (SqlParser.JoinContext join : context.join()) {
+      boolean isNatural = join.natural != null;
+      boolean hasCriteria = join.expression() != null || join.identifierList() != null;
+      if (isNatural && hasCriteria) {
+        throw Syntax.createSyntaxError(join.start, "a NATURAL join takes neither ON nor USING");
+      }
+      if (join.side != null && !isNatural && !hasCriteria) {
+        throw Syntax.createSyntaxError(join.start, "this join needs ON or USING");
+      }
+      result =
+          new TableReference.Join(
+              getJoinType(join),
+              result,
+              buildRelation(join.relation()),
+              isNatural,
+              decodeIdentifiers(join.identifierList()),
+              join.expression() == null ? null : buildExpression(join.expression()));
+    }
+    return result;
+  }
+
+  private static JoinType getJoinType(SqlParser.JoinContext join) {
+    if (join.side == null) {
+      return JoinType.INNER;
+    }
+    String suffix = join.filter == null ? "" : "_" + join.filter.getText();
+    return JoinType.valueOf((join.side.getText() + suffix).toUpperCase(Locale.ROOT));
+  }
+
+  private TableReference buildRelation(SqlParser.RelationContext context) {
+    return switch (context) {
+      case SqlParser.NamedRelationContext table ->
+          new TableReference.NamedTable(
+              decodeName(table.qualifiedName()),
+              decodeIdentifiers(table.partitions),
+              decodeAlias(table.identifier()));
+      case SqlParser.DerivedRelationContext table ->
+          new TableReference.DerivedTable(
+              buildQuery(table.query()),
+              decodeAlias(table.identifier()),
+              decodeIdentifiers(table.identifierList()));
+      default -> buildCrossJoins(((SqlParser.NestedRelationContext) context).joinedRelation());
+    };
+  }
+}

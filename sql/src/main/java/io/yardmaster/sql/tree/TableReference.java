@@ -1,0 +1,37 @@
+package io.yardmaster.sql.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A FROM clause or a part of one. */
+public sealed interface TableReference {
+  /** A table, view or common table expression. Without {@code partitionNames} all are read. */
+  record NamedTable(List<String> name, List<String> partitionNames, @Nullable String alias)
+      implements TableReference {}
+
+  /** {@code (query) alias (columnNames)}. */
+  record DerivedTable(Query query, @Nullable String alias, List<String> columnNames)
+      implements TableReference {}
+
+  /** A join. At most one of {@code natural}, {@code usingColumns} and {@code condition} is set. */
+  record Join(
+      JoinType type,
+      TableReference left,
+      TableReference right,
+      boolean natural,
+      List<String> usingColumns,
+      @Nullable SqlExpression condition)
+      implements TableReference {}
+
+  /** A cross join is an inner join without a condition. */
+  enum JoinType {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    LEFT_SEMI,
+    LEFT_ANTI,
+    RIGHT_SEMI,
+    RIGHT_ANTI
+  }
+}
