@@ -24,9 +24,9 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.EncodedReport;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +45,8 @@ public final class Master implements LeadershipListener {
   }
 
   private final MasterEnvironment environment;
-  private final Set<CompletableFuture<?>> unansweredReplies = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<?>> unansweredReplies = new LinkedHashMap<>();
+  private long nextCallId;
   private @Nullable Term term;
   private volatile @Nullable ActiveMaster activeMaster;
 
@@ -129,7 +130,7 @@ public final class Master implements LeadershipListener {
     }
     term = null;
     activeMaster = null;
-    List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies);
+    List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
   }
 
@@ -155,10 +156,11 @@ public final class Master implements LeadershipListener {
     }
     // Only the loop completes this future, whereas the caller's can time out on any thread.
     CompletableFuture<R> reply = new CompletableFuture<>();
-    unansweredReplies.add(reply);
+    long callId = nextCallId++;
+    unansweredReplies.put(callId, reply);
     reply.whenComplete(
         (value, failure) -> {
-          unansweredReplies.remove(reply);
+          unansweredReplies.remove(callId);
           if (failure == null) {
             callerReply.complete(value);
           } else {

@@ -1,6 +1,5 @@
 package io.yardmaster.metadata;
 
-import io.yardmaster.protocol.ReplicaInfo;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.common.ErrorCode;
@@ -9,6 +8,7 @@ import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -94,7 +94,9 @@ public record MetadataImage(
 
   /** Returns whether this journal leased {@code txnId} and has closed its block since (S5). */
   public boolean isIdBlockClosed(long txnId) {
-    return cluster.getFirstTxnId() <= txnId && txnId < cluster.getNextTxnId() && !isIdBlockOpen(txnId);
+    return cluster.getFirstTxnId() <= txnId
+        && txnId < cluster.getNextTxnId()
+        && !isIdBlockOpen(txnId);
   }
 
   /** Returns whether a layout has the replica that a node describes. */
@@ -104,7 +106,8 @@ public record MetadataImage(
       return false;
     }
     int bucket = partition.layout().findBucket(replica.getTabletId());
-    return bucket >= 0 && partition.layout().getTablet(bucket).findReplica(replica.getReplicaId()).isPresent();
+    return bucket >= 0
+        && partition.layout().getTablet(bucket).findReplica(replica.getReplicaId()).isPresent();
   }
 
   /** Starts a request to a node, stamped with the cluster id and this image's epoch (O1). */

@@ -1,6 +1,5 @@
 package io.yardmaster.metadata.history;
 
-import io.yardmaster.protocol.ReplicaInfo;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -9,6 +8,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

@@ -37,9 +37,16 @@ record CatalogReplay(Draft draft) {
             PartitionIndex.EMPTY);
     linkTable(table);
     PartitionReplay partitions = new PartitionReplay(draft);
-    Command.AddPartitions.Builder addition = Command.AddPartitions.newBuilder().setTableId(table.id());
-    partitions.addPartitions(addition.addAllPartitions(command.getPartitionsList()).build(), placements);
-    partitions.addPartitions(addition.clearPartitions().addAllPartitions(command.getOptionalPartitionsList()).setSkipExisting(true).build(),
+    Command.AddPartitions.Builder addition =
+        Command.AddPartitions.newBuilder().setTableId(table.id());
+    partitions.addPartitions(
+        addition.addAllPartitions(command.getPartitionsList()).build(), placements);
+    partitions.addPartitions(
+        addition
+            .clearPartitions()
+            .addAllPartitions(command.getOptionalPartitionsList())
+            .setSkipExisting(true)
+            .build(),
         placements.subList(command.getPartitionsCount(), placements.size()));
     return table.id();
   }

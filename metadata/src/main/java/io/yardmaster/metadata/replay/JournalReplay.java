@@ -96,9 +96,11 @@ public final class JournalReplay {
   }
 
   private static Outcome applyCommand(Draft draft, CommandRecord record) {
-    if (record.hasRefusal()) { return record.getRefusal(); }
- long firstNewId = draft.cluster.getNextId();
-Command command = record.getCommand();
+    if (record.hasRefusal()) {
+      return record.getRefusal();
+    }
+    long firstNewId = draft.cluster.getNextId();
+    Command command = record.getCommand();
     CatalogReplay catalog = new CatalogReplay(draft);
     PartitionReplay partitions = new PartitionReplay(draft);
     RecycleReplay recycleBin = new RecycleReplay(draft);
@@ -130,7 +132,10 @@ Command command = record.getCommand();
           objectId = new ClusterReplay(draft).openIdBlock(command.getOpenIdBlock());
       case KIND_NOT_SET -> throw createUnknownKindError();
     }
-    return Outcome.newBuilder().setObjectId(objectId).addAllPartitionIds(draft.partitions.tailMap(firstNewId).keySet()).build();
+    return Outcome.newBuilder()
+        .setObjectId(objectId)
+        .addAllPartitionIds(draft.partitions.tailMap(firstNewId).keySet())
+        .build();
   }
 
   private static YardmasterException createUnknownKindError() {

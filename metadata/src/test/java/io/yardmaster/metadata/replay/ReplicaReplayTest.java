@@ -1,0 +1,111 @@
+package io.yardmaster.metadata.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.protocol.ReplicaInfo;
+import org.junit.jupiter.api.Test;
+
+class ReplicaReplayTest extends ReplayTestBase {
+  @Test
+  void countsNewReplicaOnlyOnceItHasCaughtUp() {
+    loadVisibly("a");
+    applyChange(newChange().setAddNodeId(4));
+
+    assertThat(commit(newCommit("b", 1, 4)).getAbortCause())
+        .isEqualTo(AbortCause.NO_REPLICA_MAJORITY);
+    assertThat(applyChange(newChange(2, 2, 2, 1).setPromoteReplicaId(getReplica(4).id())))
+        .isFalse();
+    assertThat(applyChange(newChange(2, 2, 2, 2).setPromoteReplicaId(getReplica(4).id()))).isTrue();
+    assertThat(getPartition("p10").layout().getMajority(0)).isEqualTo(3);
+  }
+
+  @Test
+  void ignoresReplicaThatWriterDidNotKnow() {
+    Commit.Builder commit = newCommit("a", 1, 2, 4);
+    applyChange(newChange().setAddNodeId(4));
+    applyChange(newChange(1, 1, 1, 1).setPromoteReplicaId(getReplica(4).id()));
+
+    assertThat(commit(commit).getAbortCause()).isEqualTo(AbortCause.NO_REPLICA_MAJORITY);
+  }
+
+  @Test
+  void removesVoterOnlyIfMajorityHoldsVisibleVersion() {
+    loadVisibly("a");
+    long replicaId = getReplica(1).id();
+    Partition partition = getPartition("p10");
+    ReplicaInfo info =
+        ReplicaInfo.newBuilder()
+            .setPartitionId(partition.id())
+            .setTabletId(partition.layout().getTabletId(0))
+            .setReplicaId(replicaId)
+            .build();
+
+    assertThat(applyChange(newChange(2, 2, 1).setRemoveReplicaId(replicaId))).isFalse();
+    assertThat(getHistory(image).isReplicaRetired(info)).isFalse();
+    assertThat(applyChange(newChange(2, 2, 2).setRemoveReplicaId(replicaId))).isTrue();
+    assertThat(getHistory(image).isReplicaRetired(info)).isTrue();
+    assertThat(
+            getHistory(image)
+                .isReplicaRetired(info.toBuilder().setReplicaId(image.nextId()).build()))
+        .isFalse();
+  }
+
+  @Test
+  void keepsHolderOfPrecommittedTransaction() {
+    commit(newCommit("a", 1, 2).setPrecommitTimeoutMillis(1));
+
+    assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(1).id()))).isFalse();
+    assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(3).id()))).isTrue();
+  }
+
+  @Test
+  void demotesReplicasOfNodeWithNewDisk() {
+    registerNode(1, "replacement", "second");
+
+    assertThat(getReplica(1).state()).isEqualTo(ReplicaState.CATCHING_UP);
+    assertThat(getReplica(2).state()).isEqualTo(ReplicaState.VOTING);
+  }
+
+  @Test
+  void refusesToDropNodeWithReplicas() {
+    assertThat(
+            execute(
+                    Command.newBuilder()
+                        .setDropNodes(
+                            Command.DropNodes.newBuilder().addAddresses("d:1").addAddresses("a:1")))
+                .getErrorMessage())
+        .contains("'a:1'", "DECOMMISSION");
+    assertThat(image.nodes()).hasSize(4);
+  }
+
+  private Replica getReplica(long nodeId) {
+    return getPartition("p10").layout().getTablet(0).replicas().stream()
+        .filter(replica -> replica.nodeId() == nodeId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Starts a change with the observed versions of nodes 1, 2 and so on. */
+  private ReplicaChange.Builder newChange(long... versions) {
+    ReplicaChange.Builder change =
+        ReplicaChange.newBuilder()
+            .setPartitionId(getPartition("p10").id())
+            .setEvidenceIndex(image.journalIndex());
+    for (int index = 0; index < versions.length; index++) {
+      change.putContiguousVersions(getReplica(index + 1).id(), versions[index]);
+    }
+    return change;
+  }
+
+  private boolean applyChange(ReplicaChange.Builder change) {
+    return apply(JournalRecord.newBuilder().setReplicaChange(change)).getErrorCode().isEmpty();
+  }
+}
