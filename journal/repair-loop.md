@@ -1,0 +1,39 @@
+# Repair as one loop per tablet
+
+## Problem
+
+A replica can miss a publish, miss a write, be corrupt, vanish with a disk, or sit on a node that is dead, leaving or too
+full. Each can overlap with another, with a drop, and with a failover.
+
+## Options
+
+1. **A task type per fault**, each with its own states, as the peers have. Their bug trackers show the cost: a late report
+   undoes a finished clone, and clones never converge under load.
+2. **Journal each task's progress**, so that a new master resumes it. More records, and the journal can still disagree
+   with the nodes.
+3. **Observe, plan one step, execute, repeat.**
+
+We chose 3. Reports, the publisher and a periodic survey only name tablets to *check*. The check asks the tablet's nodes
+with `GetReplicas`, and `RepairPlanner`, a function without side effects, returns the cheapest next step. Nothing survives
+from one step to the next, so a stale report can cause at most a needless check, and a failover needs no code. A rebalancing
+move is the same loop with one node marked as leaving.
+
+The cost is three small reads per step, about 15 per new replica, which is negligible beside the clone.
+
+## Details that we got wrong at first
+
+- **Chasing the present.** "Behind the committed version" is always true of some replica under load, so a repair would
+  never end. The target version is fixed when the repair starts.
+- **Reports always look stale.** A report is older than the image that it is compared with, so every busy replica seems to
+  lag. One batched `GetReplicas` clears those before any tablet is queued.
+- **Removal needs a complete majority, except for non-voters.** With two corrupt replicas on a three-node cluster, no
+  majority can exist until one of them makes room. A replica that does not vote may therefore go as long as one complete
+  voter stays.
+- **Clone timeouts.** No reply reveals a node's clone bandwidth, so any fixed timeout is too short for some setting. It
+  starts from the replica's size and doubles after each `TIMEOUT`.
+
+## Handing over when the master is cut off from the nodes
+
+A master that transfers leadership whenever most nodes are silent would pass it round in circles during a real outage of
+the nodes. So the other coordinators probe the nodes that the master calls dead, and it hands over only to one that reaches
+them.
