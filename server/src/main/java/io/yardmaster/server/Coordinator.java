@@ -1,0 +1,133 @@
+package io.yardmaster.server;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Setting;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.raft.RaftJournal;
+import io.yardmaster.master.Master;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.rpc.RpcSettings;
+import io.yardmaster.rpc.netty.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the modules into one running coordinator. */
+public final class Coordinator implements AutoCloseable {
+  /** Every setting that a configuration file may contain. */
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(CoordinatorSettings.ALL, ConsensusSettings.ALL, RpcSettings.ALL, MasterSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
+
+  private final Settings settings;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private Coordinator(Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns once the ports are open, which may be before a master is elected. */
+  public static Coordinator start(Settings settings) {
+    settings.validate(SETTINGS);
+    Coordinator coordinator = new Coordinator(settings);
+    try {
+      coordinator.joinCluster();
+    } catch (RuntimeException e) {
+      coordinator.close();
+      throw e;
+    }
+    logger.info(
+        "{} listens on mysql_address={} and http_address={}",
+        settings.get(CoordinatorSettings.NAME),
+        settings.get(CoordinatorSettings.MYSQL_ADDRESS),
+        settings.get(CoordinatorSettings.HTTP_ADDRESS));
+    return coordinator;
+  }
+
+  /** Stops the components in the reverse order of their start, so clients go first. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      AutoCloseable component = components.pop();
+      try {
+        component.close();
+      } catch (Exception e) {
+        logger.warn("Cannot close {}", component.getClass().getSimpleName(), e);
+      }
+    }
+  }
+
+  private ClusterContext joinCluster() {
+    MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()));
+    NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
+    MetadataJournal<AppliedEntry> journal =
+        addComponent(
+            RaftJournal.start(
+                settings, stateMachine, transport, transport, registry, Coordinator::haltProcess));
+    ExecutorService backgroundExecutor =
+        addComponent(
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("master-background").daemon().factory()));
+    return Master.start(
+        new MasterEnvironment(
+            settings,
+            addComponent(new ThreadEventLoop("master")),
+            backgroundExecutor,
+            new SecureRandom(),
+            stateMachine,
+            journal,
+            transport,
+            transport,
+            transport,
+            registry));
+  }
+
+  private RocksDbStore openHistoryStore() {
+    Path dataDirectory = settings.get(CoordinatorSettings.DATA_DIRECTORY);
+    try {
+      addComponent(DataDirectoryLock.lockDirectory(dataDirectory));
+      return new RocksDbStore(dataDirectory.resolve("history"));
+    } catch (IOException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "Cannot open data_directory=%s: %s".formatted(dataDirectory, e),
+          e);
+    }
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.push(component);
+    return component;
+  }
+
+  /** Skips the shutdown hooks, which would wait for the journal that has failed. */
+  private static void haltProcess(Throwable failure) {
+    logger.error("Stopping, because the journal has failed", failure);
+    Runtime.getRuntime().halt(1);
+  }
+}
