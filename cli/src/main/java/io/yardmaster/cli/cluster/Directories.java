@@ -1,0 +1,55 @@
+package io.yardmaster.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Operations on directory trees. */
+public final class Directories {
+  private Directories() {}
+
+  /** Returns {@code root} and everything under it, parents first; nothing if it does not exist. */
+  public static List<Path> listTree(Path root) {
+    if (Files.notExists(root)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.sorted().toList();
+    } catch (IOException e) {
+      throw new ClusterException("Cannot list " + root, e);
+    }
+  }
+
+  public static void deleteTree(Path root) {
+    try {
+      for (Path path : listTree(root).reversed()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new ClusterException("Cannot delete " + root, e);
+    }
+  }
+
+  /** Copies {@code source} to {@code target}, which must not exist. */
+  public static void copyTree(Path source, Path target) {
+    try {
+      for (Path path : listTree(source)) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    } catch (IOException e) {
+      throw new ClusterException("Cannot copy %s to %s".formatted(source, target), e);
+    }
+  }
+
+  public static Path createTemporaryDirectory(String prefix) {
+    try {
+      return Files.createTempDirectory(prefix);
+    } catch (IOException e) {
+      throw new ClusterException("Cannot create a temporary directory", e);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.yardmaster.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+
+/** Builds the {@code java} command lines of the members of one cluster. */
+final class MemberCommands {
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError",
+          "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
+  private static final List<String> COORDINATOR_OPTIONS =
+      List.of("-Xmx2g", "-XX:MaxGCPauseMillis=20");
+  private static final List<String> NODE_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx1g", "-XX:-UsePerfData");
+
+  /** From this many nodes on, their footprint matters more than the peak speed of each. */
+  private static final int DENSE_NODE_COUNT = 16;
+
+  private static final List<String> DENSE_NODE_OPTIONS =
+      List.of(
+          "-Xms16m",
+          "-Xmx128m",
+          "-Xmn8m",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ActiveProcessorCount=1",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0");
+
+  private final ClassPaths classPaths;
+  private final List<String> coordinatorOptions = new ArrayList<>(COMMON_OPTIONS);
+  private final List<String> nodeOptions = new ArrayList<>(COMMON_OPTIONS);
+
+  MemberCommands(Path clusterDirectory, ClusterSpec spec) throws IOException {
+    classPaths = ClassPaths.createSnapshot(clusterDirectory.resolve("lib"));
+    coordinatorOptions.addAll(COORDINATOR_OPTIONS);
+    coordinatorOptions.addAll(spec.coordinators().jvmOptions());
+    nodeOptions.addAll(NODE_OPTIONS);
+    if (spec.nodes().count() >= DENSE_NODE_COUNT) {
+      nodeOptions.addAll(DENSE_NODE_OPTIONS);
+      if (classPaths.snapshotDirectory().isPresent()) {
+        nodeOptions.add(
+            "-XX:SharedArchiveFile=" + createClassArchive(classPaths.snapshotDirectory().get()));
+      }
+    }
+    nodeOptions.addAll(spec.nodes().jvmOptions());
+  }
+
+  ProcessBuilder buildCommand(Member member) throws IOException {
+    ProcessBuilder builder =
+        switch (member.kind()) {
+          case COORDINATOR -> buildCoordinatorCommand(member);
+          case STORAGE_NODE ->
+              buildJavaCommand(
+                  classPaths.storageNode(),
+                  nodeOptions,
+                  "io.yardmaster.storagenode.StorageNodeMain");
+        };
+    builder.command().addAll(List.of("--config", member.configFile().toString()));
+    return builder;
+  }
+
+  private ProcessBuilder buildCoordinatorCommand(Member member) throws IOException {
+    ProcessBuilder builder =
+        buildJavaCommand(
+            classPaths.coordinator(), coordinatorOptions, "io.yardmaster.cli.Main", "coordinator");
+    // RocksDB would otherwise unpack 16 MiB into a new temporary file, which SIGKILL leaves behind.
+    Path nativeDirectory = Files.createDirectories(member.pidFile().resolveSibling(member.name()));
+    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", nativeDirectory.toString());
+    return builder;
+  }
+
+  private static ProcessBuilder buildJavaCommand(
+      List<Path> classPath, List<String> options, String... arguments) {
+    ProcessBuilder builder = new ProcessBuilder(JAVA);
+    builder.command().addAll(options);
+    builder.command().addAll(List.of(arguments));
+    // As an argument it would push the configuration file, which identifies a member's process,
+    // beyond the 4 KiB of a command line that ProcessHandle reads.
+    builder.environment().put("CLASSPATH", ClassPaths.joinEntries(classPath));
+    return builder;
+  }
+
+  /** Creates a class data sharing archive, so that all nodes map one copy of their classes. */
+  private Path createClassArchive(Path directory) throws IOException {
+    Path archive = directory.resolve("storage-node.jsa");
+    if (Files.exists(archive)) {
+      return archive;
+    }
+    Path classList = Files.write(directory.resolve("storage-node.classlist"), listNodeClasses());
+    Path log = directory.resolve("storage-node.jsa.log");
+    Process dump =
+        buildJavaCommand(
+                classPaths.storageNode(),
+                nodeOptions,
+                "-Xmx512m",
+                "-Xshare:dump",
+                "-XX:SharedClassListFile=" + classList,
+                "-XX:SharedArchiveFile=" + archive)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    if (dump.onExit().join().exitValue() != 0) {
+      throw new ClusterException(
+          "Cannot create the class archive of the storage nodes (see %s)".formatted(log));
+    }
+    return archive;
+  }
+
+  private List<String> listNodeClasses() throws IOException {
+    List<String> classes =
+        new ArrayList<>(
+            Files.readAllLines(Path.of(System.getProperty("java.home"), "lib", "classlist")));
+    for (Path path : classPaths.storageNode()) {
+      try (JarFile jar = new JarFile(path.toFile())) {
+        jar.stream()
+            .map(JarEntry::getName)
+            // A hyphen marks META-INF, module-info and package-info.
+            .filter(name -> name.endsWith(".class") && !name.contains("-"))
+            .forEach(name -> classes.add(name.substring(0, name.lastIndexOf('.'))));
+      }
+    }
+    return classes;
+  }
+}
