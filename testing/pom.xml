@@ -15,5 +15,9 @@
       <groupId>io.yardmaster</groupId>
       <artifactId>cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

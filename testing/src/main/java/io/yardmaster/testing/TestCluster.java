@@ -1,0 +1,181 @@
+package io.yardmaster.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.cli.cluster.ClusterDirectory;
+import io.yardmaster.cli.cluster.ClusterSpec;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Directories;
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.MemberGroup;
+import io.yardmaster.cli.cluster.PortPlan;
+import io.yardmaster.cli.cluster.PortReservation;
+import io.yardmaster.testing.fault.FaultyNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary cluster of small processes on free ports, started by the same code as {@code cluster
+ * start}. Its processes end with the JVM at the latest. Its logs are kept under {@code
+ * target/cluster-logs}.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** Leaves room for nodes that a test adds. */
+  private static final int SPARE_NODE_COUNT = 20;
+
+  /** Short tests end before the optimizing compiler has repaid its CPU time. */
+  private static final List<String> JVM_OPTIONS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-Xmx768m");
+
+  private final PortReservation ports;
+  private final LocalCluster cluster;
+  private final @Nullable FaultyNetwork network;
+
+  /** Configures a cluster; the default is 3 coordinators and 5 nodes with default settings. */
+  public static final class Builder {
+    private final Map<String, String> coordinatorSettings = new LinkedHashMap<>();
+    private final Map<String, String> nodeSettings = new LinkedHashMap<>();
+    private final List<String> coordinatorJvmOptions = new ArrayList<>(JVM_OPTIONS);
+    private final List<String> nodeJvmOptions = new ArrayList<>(JVM_OPTIONS);
+    private int coordinatorCount = 3;
+    private int nodeCount = 5;
+    private boolean networkFaults;
+
+    public Builder setCoordinatorCount(int count) {
+      coordinatorCount = count;
+      return this;
+    }
+
+    public Builder setNodeCount(int count) {
+      nodeCount = count;
+      return this;
+    }
+
+    public Builder putCoordinatorSetting(String name, String value) {
+      coordinatorSettings.put(name, value);
+      return this;
+    }
+
+    public Builder putNodeSetting(String name, String value) {
+      nodeSettings.put(name, value);
+      return this;
+    }
+
+    public Builder addCoordinatorJvmOption(String option) {
+      coordinatorJvmOptions.add(option);
+      return this;
+    }
+
+    /** Uses the compiler and heaps of {@code cluster start}, for tests that print timings. */
+    public Builder useProductionJvmOptions() {
+      coordinatorJvmOptions.removeAll(JVM_OPTIONS);
+      nodeJvmOptions.clear();
+      return this;
+    }
+
+    /** Routes all traffic between members through a {@link FaultyNetwork}. */
+    public Builder enableNetworkFaults() {
+      networkFaults = true;
+      return this;
+    }
+
+    /** Writes the cluster's files and starts no process. */
+    public TestCluster build() {
+      return new TestCluster(this);
+    }
+
+    /** Returns once loads and queries work. */
+    public TestCluster start() {
+      TestCluster testCluster = build();
+      try {
+        testCluster.cluster.start();
+      } catch (RuntimeException e) {
+        testCluster.close();
+        throw new IllegalStateException(
+            "The cluster did not start; its logs are in " + testCluster.getLogArchive(), e);
+      }
+      return testCluster;
+    }
+  }
+
+  private static final class SharedHolder {
+    static final TestCluster INSTANCE = builder().start();
+
+    static {
+      Runtime.getRuntime().addShutdownHook(new Thread(INSTANCE::close));
+    }
+  }
+
+  private TestCluster(Builder builder) {
+    int portCount = PortPlan.countPorts(builder.nodeCount + SPARE_NODE_COUNT);
+    ports = PortReservation.reservePorts(2 * portCount);
+    ClusterSpec spec =
+        new ClusterSpec(
+            new MemberGroup(
+                builder.coordinatorCount,
+                builder.coordinatorSettings,
+                builder.coordinatorJvmOptions),
+            0,
+            new MemberGroup(builder.nodeCount, builder.nodeSettings, builder.nodeJvmOptions),
+            PortPlan.fromBasePort(ports.getBasePort())
+                .withProxyOffset(builder.networkFaults ? portCount : 0));
+    cluster =
+        new LocalCluster(
+            ClusterDirectory.create(Directories.createTemporaryDirectory("yardmaster-test-"), spec),
+            LocalCluster.Lifetime.ATTACHED);
+    network = builder.networkFaults ? new FaultyNetwork(cluster) : null;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Returns the default cluster that all tests of this JVM share. A test must use a database of its
+   * own, must inject no fault, and must not close it.
+   */
+  public static TestCluster getShared() {
+    return SharedHolder.INSTANCE;
+  }
+
+  /** Returns a client of the coordinator with the given index, counted from 0. */
+  public CoordinatorClient getClient(int coordinatorIndex) {
+    return cluster.getCoordinators().get(coordinatorIndex).client();
+  }
+
+  /** Returns the members, to kill, pause, restart or add to them. */
+  public LocalCluster getCluster() {
+    return cluster;
+  }
+
+  public FaultyNetwork getNetwork() {
+    return requireNonNull(network, "The cluster was built without enableNetworkFaults()");
+  }
+
+  @Override
+  public void close() {
+    cluster.kill();
+    try (ports;
+        network) {
+      Files.createDirectories(requireNonNull(getLogArchive().getParent()));
+      Directories.copyTree(cluster.getDirectory().path().resolve("logs"), getLogArchive());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      cluster.destroy();
+    }
+  }
+
+  private Path getLogArchive() {
+    return Path.of("target", "cluster-logs")
+        .resolve(cluster.getDirectory().path().getFileName())
+        .toAbsolutePath();
+  }
+}

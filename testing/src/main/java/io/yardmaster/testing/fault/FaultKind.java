@@ -1,0 +1,27 @@
+package io.yardmaster.testing.fault;
+
+/** The faults that {@link RandomFaults} draws from. */
+public enum FaultKind {
+  KILL,
+  PAUSE,
+  SLOW_PROCESS,
+  /** Nothing passes between the member and any other. */
+  ISOLATE,
+  CUT_FROM_COORDINATORS,
+  CUT_FROM_NODES,
+  /** The member still receives. */
+  BLOCK_OUTBOUND,
+  /** The member still sends. */
+  BLOCK_INBOUND,
+  SLOW_LINKS,
+  SKEW_CLOCK,
+  FILL_DISK,
+  WIPE_DISK,
+  ROLL_BACK_DISK,
+  CORRUPT_DISK;
+
+  /** The promises cover one such fault per tier at a time, so the next one waits for repair. */
+  boolean destroysData() {
+    return this == WIPE_DISK || this == ROLL_BACK_DISK || this == CORRUPT_DISK;
+  }
+}

@@ -1,0 +1,172 @@
+package io.yardmaster.testing.fault;
+
+import io.yardmaster.cli.cluster.ClusterException;
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.MemberKind;
+import io.yardmaster.cli.cluster.Polling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Injects rounds of one to three overlapping faults, drawn from a seed, and lets the cluster
+ * recover between rounds. It does only what an operator's automation would do: it restarts a member
+ * that exited on a full disk, and replaces the disk of one that refuses corrupted data. Any other
+ * exit is a failure.
+ */
+public final class RandomFaults {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final LocalCluster cluster;
+  private final FaultyNetwork network;
+  private final FaultInjector injector;
+  private final List<FaultKind> kinds;
+  private final SplittableRandom seeds;
+  private final Consumer<String> log;
+
+  /** Members that may still exit because of an earlier fault. */
+  private final Map<Member, FaultKind> damagedMembers = new HashMap<>();
+
+  public RandomFaults(
+      LocalCluster cluster,
+      FaultyNetwork network,
+      List<FaultKind> kinds,
+      long seed,
+      Consumer<String> log) {
+    this.cluster = cluster;
+    this.network = network;
+    this.injector = new FaultInjector(cluster);
+    this.kinds = List.copyOf(kinds);
+    this.seeds = new SplittableRandom(seed);
+    this.log = log;
+  }
+
+  /** Runs one round, and returns when every member serves again. */
+  public void runRound() {
+    // A generator per round keeps the later rounds the same whichever member is master.
+    SplittableRandom random = seeds.split();
+    Map<Member, FaultKind> plan = drawPlan(random);
+    Duration duration = Duration.ofMillis(random.nextLong(1000, 8000));
+    List<Fault> faults = new ArrayList<>();
+    plan.forEach(
+        (member, kind) -> {
+          log.accept(
+              "%s %s (%s)"
+                  .formatted(
+                      kind,
+                      member,
+                      member.kind() == MemberKind.COORDINATOR
+                          ? member.client().fetchHealth().role()
+                          : "node"));
+          faults.add(injectFault(kind, member, random.split()));
+          Polling.sleep(duration.dividedBy(plan.size()));
+        });
+    log.accept("Ending the faults");
+    faults.forEach(Fault::close);
+    waitForRecovery(plan.values().stream().anyMatch(FaultKind::destroysData));
+  }
+
+  private Map<Member, FaultKind> drawPlan(RandomGenerator random) {
+    Member master = cluster.waitForMaster();
+    List<Member> followers =
+        cluster.getCoordinators().stream().filter(member -> !member.equals(master)).toList();
+    List<List<Member>> groups =
+        Stream.of(
+                List.of(master), List.of(master), followers, cluster.getNodes(), cluster.getNodes())
+            .filter(group -> !group.isEmpty())
+            .toList();
+    Map<Member, FaultKind> plan = new LinkedHashMap<>();
+    Set<MemberKind> tiersWithDataLoss = EnumSet.noneOf(MemberKind.class);
+    for (int remaining = drawElement(List.of(1, 1, 1, 2, 2, 3), random);
+        remaining > 0;
+        remaining--) {
+      Member member = drawElement(drawElement(groups, random), random);
+      FaultKind kind = drawElement(kinds, random);
+      if (!kind.destroysData() || tiersWithDataLoss.add(member.kind())) {
+        plan.putIfAbsent(member, kind);
+      }
+    }
+    return plan;
+  }
+
+  private Fault injectFault(FaultKind kind, Member member, RandomGenerator random) {
+    if (kind == FaultKind.FILL_DISK) {
+      damagedMembers.putIfAbsent(member, kind);
+    } else if (kind == FaultKind.CORRUPT_DISK) {
+      damagedMembers.put(member, kind);
+    }
+    List<Member> victim = List.of(member);
+    return switch (kind) {
+      case KILL -> injector.killMember(member);
+      case PAUSE -> injector.pauseMember(member);
+      case SLOW_PROCESS -> injector.slowMember(member);
+      case ISOLATE -> network.blockBothWays(victim, cluster.getMembers());
+      case CUT_FROM_COORDINATORS -> network.blockBothWays(victim, cluster.getCoordinators());
+      case CUT_FROM_NODES -> network.blockBothWays(victim, cluster.getNodes());
+      case BLOCK_OUTBOUND -> network.blockOneWay(victim, cluster.getMembers());
+      case BLOCK_INBOUND -> network.blockOneWay(cluster.getMembers(), victim);
+      case SLOW_LINKS ->
+          network.delayBothWays(
+              victim, cluster.getMembers(), Duration.ofMillis(random.nextLong(20, 500)));
+      case SKEW_CLOCK -> injector.skewClock(member, Duration.ofSeconds(random.nextLong(-600, 600)));
+      case FILL_DISK -> injector.fillDisk(member);
+      case WIPE_DISK -> injector.wipeDisk(member);
+      case ROLL_BACK_DISK -> injector.rollBackDisk(member);
+      case CORRUPT_DISK -> injector.corruptDisk(member, random);
+    };
+  }
+
+  private void waitForRecovery(boolean needsRepair) {
+    ReplicaAudit audit = new ReplicaAudit(cluster.getNodes());
+    Polling.waitUntilAbsent(
+            RECOVERY_TIMEOUT,
+            () -> {
+              restartDamagedMembers();
+              return findUnhealthyCoordinator()
+                  .or(() -> needsRepair ? audit.findIncompleteTablet() : Optional.empty());
+            })
+        .ifPresent(
+            obstacle -> {
+              throw new ClusterException(
+                  "The cluster has not recovered after %d s: %s"
+                      .formatted(RECOVERY_TIMEOUT.toSeconds(), obstacle));
+            });
+    log.accept("Recovered");
+  }
+
+  private void restartDamagedMembers() {
+    for (Member member : cluster.getMembers()) {
+      if (!cluster.getProcess(member).isRunning()) {
+        FaultKind damage = damagedMembers.remove(member);
+        if (damage == null) {
+          cluster.getProcess(member).requireRunning();
+        }
+        log.accept("Restarting %s, which exited after %s".formatted(member, damage));
+        (damage == FaultKind.CORRUPT_DISK ? injector.wipeDisk(member) : injector.killMember(member))
+            .close();
+      }
+    }
+  }
+
+  private Optional<String> findUnhealthyCoordinator() {
+    return cluster.fetchHealth().entrySet().stream()
+        .filter(entry -> entry.getValue().onlineNodeCount() < cluster.getNodes().size())
+        .map(entry -> entry.getKey() + " reports " + entry.getValue())
+        .findFirst();
+  }
+
+  private static <T> T drawElement(List<T> elements, RandomGenerator random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

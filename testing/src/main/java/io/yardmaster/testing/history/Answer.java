@@ -1,0 +1,10 @@
+package io.yardmaster.testing.history;
+
+import java.util.List;
+
+/**
+ * What a query returned.
+ *
+ * @param ranking the groups of a top-N query in the order of their arrival; otherwise empty
+ */
+public record Answer(Digest digest, List<RankedGroup> ranking) {}

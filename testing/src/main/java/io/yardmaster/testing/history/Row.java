@@ -1,0 +1,19 @@
+package io.yardmaster.testing.history;
+
+/**
+ * A row as a query sees it, after the table's key model has been applied.
+ *
+ * @param age the partition, in days before the newest one
+ * @param shipment the index of the shipment within its partition
+ * @param auditCode a random measure of 40 bits, which makes the sum over any set of loads differ
+ *     from the sum over any other set
+ */
+public record Row(
+    int age,
+    int shipment,
+    int hub,
+    int customer,
+    int status,
+    long parcelCount,
+    long weightGrams,
+    long auditCode) {}

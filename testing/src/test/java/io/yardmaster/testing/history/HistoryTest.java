@@ -1,0 +1,127 @@
+package io.yardmaster.testing.history;
+
+import static io.yardmaster.testing.history.LoadRecord.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.testing.history.Violation.Kind;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private static final Query TOTALS =
+      new Query("events", QueryShape.DAILY_TOTALS, List.of(0), 0, 0);
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final History history = new History();
+
+  @Test
+  void acceptsAnySubsetOfConcurrentLoads() {
+    List<Digest> loads =
+        IntStream.range(0, 30).mapToObj(index -> recordLoad(0, 100 + index)).toList();
+    recordQuery(10, 20, loads.stream().filter(_ -> random.nextBoolean()).toArray(Digest[]::new));
+
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(1, 0, List.of()));
+  }
+
+  @Test
+  void explainsNearlyOrderedSnapshotOfThousandConcurrentLoads() {
+    List<Digest> loads =
+        IntStream.range(0, 1000).mapToObj(index -> recordLoad(0, 100 + index)).toList();
+    recordQuery(
+        10,
+        20,
+        IntStream.range(0, 520)
+            .filter(index -> index < 500 || index % 2 == 0)
+            .mapToObj(loads::get)
+            .toArray(Digest[]::new));
+
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(1, 0, List.of()));
+  }
+
+  @Test
+  void countsAnswerAsUndecidedWhenSearchIsNotExhaustive() {
+    List<Digest> loads =
+        IntStream.range(0, 100).mapToObj(index -> recordLoad(0, 100 + index)).toList();
+    recordQuery(10, 20, loads.getFirst(), loads.getLast());
+
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(0, 1, List.of()));
+  }
+
+  @Test
+  void rejectsLoadThatDisappearsAfterQuerySawIt() {
+    Digest load = recordLoad(0, NEVER);
+    recordQuery(10, 20, load);
+    recordQuery(30, 40);
+
+    assertThat(findViolations()).containsExactly(Kind.STALE);
+  }
+
+  @Test
+  void rejectsLaterLoadWithoutEarlierOne() {
+    recordLoad(10, 20);
+    recordQuery(0, 100, recordLoad(30, 40));
+
+    assertThat(findViolations()).containsExactly(Kind.STALE);
+  }
+
+  @Test
+  void rejectsLoadWhoseAttemptsWereAllRefused() {
+    recordQuery(10, 20, recordLoad(NEVER, NEVER));
+
+    assertThat(findViolations()).containsExactly(Kind.PARTIAL);
+  }
+
+  @Test
+  void rejectsPartOfTransaction() {
+    recordLoad(0, 100, 7L);
+    recordQuery(10, 20, recordLoad(0, 100, 7L));
+
+    assertThat(findViolations()).containsExactly(Kind.PARTIAL);
+  }
+
+  @Test
+  void rejectsLabelThatSucceededInTwoTransactions() {
+    recordLoad(0, 10, 7L, 8L);
+
+    assertThat(findViolations()).containsExactly(Kind.DUPLICATED);
+  }
+
+  @Test
+  void remembersLoadsOfEarlierChecks() {
+    recordLoad(0, 10);
+    assertThat(findViolations()).isEmpty();
+    recordQuery(20, 30);
+
+    assertThat(findViolations()).containsExactly(Kind.STALE);
+  }
+
+  private Digest recordLoad(long sentNanos, long visibleNanos, Long... transactionIds) {
+    Row row = new Row(0, 0, 0, 0, 0, 1, 500, random.nextLong(1L << 40));
+    RowChanges changes = new RowChanges();
+    changes.added().add(row);
+    history.recordLoad(
+        new LoadRecord(
+            TOTALS.table(),
+            "load-" + row.auditCode(),
+            changes,
+            sentNanos,
+            visibleNanos,
+            Set.of(transactionIds)));
+    return Digest.ofRow(Dimension.AGE, row, 1);
+  }
+
+  private void recordQuery(long startNanos, long endNanos, Digest... seenLoads) {
+    Answer answer = new Answer(Stream.of(seenLoads).reduce(Digest.EMPTY, Digest::plus), List.of());
+    history.recordQuery(
+        new QueryRecord(TOTALS, "coordinator", startNanos, endNanos, answer, false));
+  }
+
+  private List<Kind> findViolations() {
+    return history.checkRecords().violations().stream().map(Violation::kind).toList();
+  }
+}
