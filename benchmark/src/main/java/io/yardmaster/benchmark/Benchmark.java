@@ -1,0 +1,200 @@
+package io.yardmaster.benchmark;
+
+import com.google.common.collect.Maps;
+import io.yardmaster.benchmark.driver.Driver;
+import io.yardmaster.benchmark.driver.Traffic;
+import io.yardmaster.benchmark.driver.TrafficResult;
+import io.yardmaster.benchmark.driver.TrafficShape;
+import io.yardmaster.benchmark.report.CacheCounters;
+import io.yardmaster.benchmark.report.NodeMonitor;
+import io.yardmaster.benchmark.report.Report;
+import io.yardmaster.benchmark.report.ResourceMeter;
+import io.yardmaster.benchmark.report.Roofline;
+import io.yardmaster.benchmark.report.Timeline;
+import io.yardmaster.benchmark.workload.Warehouse;
+import io.yardmaster.cli.cluster.MemberKind;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.history.CheckResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Prepares the tables once, and then measures and checks each run on them. */
+final class Benchmark implements AutoCloseable {
+  private static final int PROGRESS_INTERVAL_SECONDS = 10;
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
+  private static final int MAX_PRINTED_ERROR_COUNT = 8;
+
+  private final WorkloadOptions options;
+  private final Deployment deployment;
+  private final Optional<Path> outputFile;
+  private final List<NodeProbe> nodes;
+  private final Warehouse warehouse;
+  private final Driver driver;
+
+  Benchmark(WorkloadOptions options, Deployment deployment, Optional<Path> outputFile) {
+    this.options = options;
+    this.deployment = deployment;
+    this.outputFile = outputFile;
+    nodes = deployment.nodes();
+    warehouse = options.createWarehouse();
+    String database =
+        deployment instanceof Deployment.Local
+            ? "benchmark"
+            : "benchmark_" + Instant.now().getEpochSecond();
+    driver = new Driver(deployment.coordinators(), database, warehouse, options.seed);
+  }
+
+  /** Prints one JSON line per run, and returns the number of violations. */
+  int runAll() throws IOException {
+    Roofline roofline =
+        Roofline.measure(
+            deployment instanceof Deployment.Local local
+                ? local.cluster().getDirectory().path()
+                : Path.of(System.getProperty("java.io.tmpdir")),
+            nodes.getFirst());
+    prepareTables();
+    int violationCount = 0;
+    for (Scenario scenario : options.scenarios) {
+      for (TrafficShape shape : options.listTrafficShapes(scenario)) {
+        Report report = new Report();
+        report.putSection("profile", options.profile.toString());
+        report.putSection("scenario", scenario.toString());
+        report.putSection("seed", options.seed);
+        report.putSection("nodes", nodes.size());
+        report.putSection("tablets", warehouse.getTabletCount());
+        report.putSection("traffic", shape);
+        report.putSection("roofline", roofline);
+        violationCount += runScenario(scenario, shape, report);
+      }
+    }
+    return violationCount;
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+  }
+
+  private void prepareTables() {
+    Progress.print(
+        "Creating %d tables with %d tablets"
+            .formatted(warehouse.getTables().size(), warehouse.getTabletCount()));
+    driver.createTables();
+    Progress.print(
+        "Preloading %.0f rows".formatted(options.rowsPerTablet * warehouse.getTabletCount()));
+    driver.preloadRows(options.rowsPerTablet);
+    Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
+    driver.openConnections(options.getConnectionCount());
+    Progress.print("Warming up for %d s".formatted(options.warmUpSeconds));
+    // Interpreted code cannot keep up with the full rates, and its backlog would outlast the
+    // warm-up.
+    List<Double> rateFactors = List.of(0.1, 0.5, 1.0);
+    for (double factor : rateFactors) {
+      Traffic traffic =
+          driver.startTraffic(
+              options
+                  .listTrafficShapes(options.scenarios.getFirst())
+                  .getFirst()
+                  .scaleRates(factor));
+      Polling.sleep(Duration.ofSeconds(options.warmUpSeconds).dividedBy(rateFactors.size()));
+      printErrors(traffic.stop(Duration.ofSeconds(options.drainSeconds)));
+    }
+  }
+
+  private int runScenario(Scenario scenario, TrafficShape shape, Report report) throws IOException {
+    Progress.print("Running %s for %d s: %s".formatted(scenario, options.seconds, shape));
+    ScenarioScript script = new ScenarioScript(scenario, options, deployment);
+    Timeline timeline = measureTraffic(script, shape, report);
+
+    CheckResult nodeCheck = new CheckResult(0, 0, script.verifyNodes(report));
+    Progress.print("Checking the history");
+    CheckResult check = nodeCheck.plus(driver.checkHistory());
+    check.violations().stream()
+        .limit(MAX_PRINTED_VIOLATION_COUNT)
+        .forEach(violation -> Progress.print(violation.toString()));
+    report.putSection("answers_verified", check.verifiedCount());
+    report.putSection("answers_undecided", check.undecidedCount());
+    report.putSection("violations", check.violations().size());
+
+    System.out.println(report.formatJson());
+    if (outputFile.isPresent()) {
+      report.putSection("timeline", timeline.seconds());
+      Files.writeString(
+          outputFile.get(),
+          report.formatJson() + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    }
+    return check.violations().size();
+  }
+
+  private Timeline measureTraffic(ScenarioScript script, TrafficShape shape, Report report) {
+    CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
+    Map<String, ResourceMeter> meters = startResourceMeters();
+    try (NodeMonitor monitor = new NodeMonitor(nodes);
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      Traffic traffic = driver.startTraffic(shape);
+      timer.scheduleAtFixedRate(
+          () -> printProgress(traffic, monitor),
+          PROGRESS_INTERVAL_SECONDS,
+          PROGRESS_INTERVAL_SECONDS,
+          TimeUnit.SECONDS);
+      script.playEvents(traffic);
+
+      List<NodeMonitor.Sample> samples = monitor.getSamples();
+      Map<String, ResourceMeter.Usage> usage =
+          new TreeMap<>(Maps.transformValues(meters, ResourceMeter::measureUsage));
+      TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
+      printErrors(result);
+      report.putTraffic(result, samples, script.getFailedCoordinators());
+      report.putSection(
+          "cache_hit_rate",
+          CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
+      report.putSection("resources", usage);
+      return Timeline.of(result, samples);
+    }
+  }
+
+  private Map<String, ResourceMeter> startResourceMeters() {
+    Map<String, ResourceMeter> meters = new TreeMap<>();
+    meters.put("driver", new ResourceMeter(() -> List.of(ProcessHandle.current())));
+    if (deployment instanceof Deployment.Local local) {
+      meters.put(
+          "coordinators", new ResourceMeter(() -> local.listProcesses(MemberKind.COORDINATOR)));
+      meters.put("nodes", new ResourceMeter(() -> local.listProcesses(MemberKind.STORAGE_NODE)));
+    }
+    return meters;
+  }
+
+  private static void printProgress(Traffic traffic, NodeMonitor monitor) {
+    Progress.print(
+        "%d loads (%d refusals), %d queries (%d refusals), highest rowset_count %d"
+            .formatted(
+                traffic.getLoads().getFinishedCount(),
+                traffic.getLoads().getRefusalCount(),
+                traffic.getQueries().getFinishedCount(),
+                traffic.getQueries().getRefusalCount(),
+                monitor.getSamples().getLast().highestRowsetCount()));
+  }
+
+  private static void printErrors(TrafficResult result) {
+    Stream.of(result.loads(), result.queries())
+        .flatMap(log -> log.getErrorKinds().stream().limit(MAX_PRINTED_ERROR_COUNT))
+        .forEach(
+            kind ->
+                Progress.print("%d refusals like: %.400s".formatted(kind.count(), kind.example())));
+  }
+}

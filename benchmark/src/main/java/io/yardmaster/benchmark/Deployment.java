@@ -1,0 +1,54 @@
+package io.yardmaster.benchmark;
+
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.MemberKind;
+import io.yardmaster.cli.cluster.PortReservation;
+import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.fault.FaultyNetwork;
+import java.util.List;
+import java.util.Optional;
+
+/** The cluster under test. */
+sealed interface Deployment extends AutoCloseable {
+  List<CoordinatorClient> coordinators();
+
+  List<NodeProbe> nodes();
+
+  @Override
+  void close();
+
+  /** A cluster at given addresses. */
+  record Remote(List<CoordinatorClient> coordinators, List<NodeProbe> nodes) implements Deployment {
+    @Override
+    public void close() {}
+  }
+
+  /** A cluster that the driver has started. */
+  record Local(LocalCluster cluster, Optional<FaultyNetwork> network, PortReservation ports)
+      implements Deployment {
+    @Override
+    public List<CoordinatorClient> coordinators() {
+      return cluster.getCoordinators().stream().map(Member::client).toList();
+    }
+
+    @Override
+    public List<NodeProbe> nodes() {
+      return cluster.getNodes().stream().map(NodeProbe::new).toList();
+    }
+
+    List<ProcessHandle> listProcesses(MemberKind kind) {
+      return cluster.getDirectory().listMembers(kind).stream()
+          .flatMap(member -> cluster.getProcess(member).findHandle().stream())
+          .toList();
+    }
+
+    @Override
+    public void close() {
+      cluster.stop();
+      network.ifPresent(FaultyNetwork::close);
+      ports.close();
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.yardmaster.benchmark;
+
+import io.yardmaster.benchmark.driver.DriverClock;
+import io.yardmaster.benchmark.driver.Traffic;
+import io.yardmaster.benchmark.report.Report;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.fault.Fault;
+import io.yardmaster.testing.fault.FaultInjector;
+import io.yardmaster.testing.fault.FaultyNetwork;
+import io.yardmaster.testing.fault.FencingCheck;
+import io.yardmaster.testing.fault.RandomFaults;
+import io.yardmaster.testing.fault.ReplicaAudit;
+import io.yardmaster.testing.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/** The events of one run of a scenario, while its traffic is flowing. */
+final class ScenarioScript {
+  private static final int BURST_QUERY_COUNT = 1500;
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Scenario scenario;
+  private final WorkloadOptions options;
+  private final Deployment deployment;
+  private final Set<String> failedCoordinators = new HashSet<>();
+  private Optional<FencingCheck.Result> fencingResult = Optional.empty();
+  private boolean faultsInjected;
+
+  ScenarioScript(Scenario scenario, WorkloadOptions options, Deployment deployment) {
+    this.scenario = scenario;
+    this.options = options;
+    this.deployment = deployment;
+  }
+
+  /** Returns when the run is over. A scenario's event lasts for the middle third of the run. */
+  void playEvents(Traffic traffic) {
+    Duration duration = Duration.ofSeconds(options.seconds);
+    if (scenario == Scenario.RANDOM_FAULTS) {
+      injectRandomFaults(traffic, duration);
+      return;
+    }
+    Polling.sleep(duration.dividedBy(3));
+    try (Fault _ = startEvent(traffic)) {
+      Polling.sleep(duration.dividedBy(3));
+    }
+    Polling.sleep(duration.dividedBy(3));
+  }
+
+  /** Returns the MySQL addresses of the coordinators that the scenario killed or paused. */
+  Set<String> getFailedCoordinators() {
+    return failedCoordinators;
+  }
+
+  /** After the traffic has ended, checks on the nodes that faults left no trace. */
+  List<Violation> verifyNodes(Report report) {
+    List<Violation> violations = new ArrayList<>();
+    if (faultsInjected) {
+      Progress.print("Waiting for repair, and comparing all replicas");
+      new ReplicaAudit(getLocal().cluster().getNodes())
+          .verifyRepair(REPAIR_TIMEOUT)
+          .ifPresent(violations::add);
+    }
+    fencingResult.ifPresent(
+        result -> {
+          report.putSection("stale_orders_refused", result.refusedOrders());
+          violations.addAll(result.violations());
+        });
+    return violations;
+  }
+
+  private Fault startEvent(Traffic traffic) {
+    return switch (scenario) {
+      case MASTER_KILL -> injectFault(chooseMaster(), FaultInjector::killMember);
+      case MASTER_PAUSE -> injectFault(chooseMaster(), FaultInjector::pauseMember);
+      case NODE_KILL -> injectFault(chooseNode(), FaultInjector::killMember);
+      case NODE_PAUSE -> injectFault(chooseNode(), FaultInjector::pauseMember);
+      case NODE_SLOW -> injectFault(chooseNode(), FaultInjector::slowMember);
+      case QUERY_BURST -> {
+        traffic.sendQueryBurst(BURST_QUERY_COUNT);
+        yield () -> {};
+      }
+      case OVERLOAD -> {
+        traffic.setLoadRateFactor(2);
+        yield () -> traffic.setLoadRateFactor(1);
+      }
+      case STEADY,
+          HOT_TABLE,
+          SLOW_COMPACTION,
+          REPORT_STORM,
+          LOOK_UPS,
+          ZIPF_LOOK_UPS,
+          RANDOM_FAULTS ->
+          () -> {};
+    };
+  }
+
+  private Fault injectFault(Member member, BiFunction<FaultInjector, Member, Fault> fault) {
+    Progress.print("Injecting the fault into " + member);
+    faultsInjected = true;
+    return fault.apply(new FaultInjector(getLocal().cluster()), member);
+  }
+
+  private void injectRandomFaults(Traffic traffic, Duration duration) {
+    faultsInjected = true;
+    FaultyNetwork network = getLocal().network().orElseThrow();
+    RandomFaults faults =
+        new RandomFaults(
+            getLocal().cluster(), network, options.faultKinds, options.seed, Progress::print);
+    long endNanos = DriverClock.readNanos() + duration.toNanos();
+    while (DriverClock.readNanos() < endNanos) {
+      faults.runRound();
+    }
+    Progress.print("Holding back the master's orders, and pausing it");
+    fencingResult =
+        Optional.of(
+            new FencingCheck(getLocal().cluster(), network)
+                .run(() -> traffic.finishLoads(REPAIR_TIMEOUT)));
+  }
+
+  private Member chooseMaster() {
+    Member master = getLocal().cluster().waitForMaster();
+    failedCoordinators.add(master.client().mysqlAddress());
+    return master;
+  }
+
+  private Member chooseNode() {
+    List<Member> nodes = getLocal().cluster().getNodes();
+    return nodes.get(Math.floorMod(options.seed, nodes.size()));
+  }
+
+  /** {@link Scenario#needsOwnCluster} was checked before the run. */
+  private Deployment.Local getLocal() {
+    return (Deployment.Local) deployment;
+  }
+}

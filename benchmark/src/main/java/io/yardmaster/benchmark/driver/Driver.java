@@ -1,0 +1,189 @@
+package io.yardmaster.benchmark.driver;
+
+import io.yardmaster.benchmark.workload.Load;
+import io.yardmaster.benchmark.workload.LoadGenerator;
+import io.yardmaster.benchmark.workload.QueryGenerator;
+import io.yardmaster.benchmark.workload.Table;
+import io.yardmaster.benchmark.workload.Warehouse;
+import io.yardmaster.cli.cluster.ClusterException;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.history.CheckResult;
+import io.yardmaster.testing.history.History;
+import io.yardmaster.testing.history.LoadRecord;
+import io.yardmaster.testing.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+
+/**
+ * The clients of one run: creates and preloads a database, sends traffic, and checks all answers.
+ * Its methods belong to one controlling thread.
+ */
+public final class Driver implements AutoCloseable {
+  private static final int SET_UP_CONCURRENCY =
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 3);
+  private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(2);
+
+  private final List<CoordinatorClient> coordinators;
+  private final String database;
+  private final Warehouse warehouse;
+  private final SplittableRandom seeds;
+  private final History history = new History();
+  private final Queue<LoadRecord> abandonedLoads = new ConcurrentLinkedQueue<>();
+  private final LoadGenerator loadGenerator;
+  private final LoadSender loadSender;
+  private final QuerySender querySender;
+
+  public Driver(
+      List<CoordinatorClient> coordinators, String database, Warehouse warehouse, long seed) {
+    this.coordinators = List.copyOf(coordinators);
+    this.database = database;
+    this.warehouse = warehouse;
+    seeds = new SplittableRandom(seed);
+    loadGenerator = new LoadGenerator(warehouse);
+    loadSender = new LoadSender(coordinators, database, loadGenerator, this::recordLoad);
+    querySender = new QuerySender(database, history);
+  }
+
+  public void createTables() {
+    CoordinatorClient coordinator = coordinators.getFirst();
+    Warehouse.formatSetUpStatements(database).forEach(coordinator::executeSql);
+    runConcurrently(
+        warehouse.getTables(),
+        table -> coordinator.executeSql(table.formatCreateStatement(database)));
+  }
+
+  public void preloadRows(double rowsPerTablet) {
+    List<Supplier<Load>> plan = new ArrayList<>();
+    for (Table table : warehouse.getTables()) {
+      for (Function<RandomGenerator, Load> generator :
+          loadGenerator.planPreload(table, rowsPerTablet)) {
+        RandomGenerator random = seeds.split();
+        plan.add(() -> generator.apply(random));
+      }
+    }
+    RequestLog log = new RequestLog();
+    runConcurrently(
+        plan,
+        load -> {
+          if (!loadSender
+              .sendLoad(load.get(), DriverClock.readNanos(), Optional.empty(), log)
+              .completeOnTimeout(false, PRELOAD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .join()) {
+            throw new ClusterException(
+                "A preload did not become visible; refusals: " + log.getErrorKinds());
+          }
+        });
+  }
+
+  public void openConnections(int connectionCount) {
+    querySender.openConnections(coordinators, connectionCount);
+  }
+
+  public Traffic startTraffic(TrafficShape shape) {
+    Traffic traffic = new Traffic(this, shape, seeds.split());
+    traffic.start();
+    return traffic;
+  }
+
+  /**
+   * Reads every table once more, and checks all answers since the previous call. No traffic may be
+   * running.
+   */
+  public CheckResult checkHistory() {
+    drainRequests(PRELOAD_TIMEOUT);
+    runConcurrently(abandonedLoads, load -> history.recordLoad(resolveOutcome(load)));
+    abandonedLoads.clear();
+    RequestLog log = new RequestLog();
+    Queue<Violation> unreadableTables = new ConcurrentLinkedQueue<>();
+    long scheduledNanos = DriverClock.readNanos();
+    runConcurrently(
+        warehouse.getTables(),
+        table -> {
+          if (!querySender
+              .sendQuery(QueryGenerator.createAuditQuery(table), scheduledNanos, true, log)
+              .join()) {
+            unreadableTables.add(
+                new Violation(
+                    Violation.Kind.LOST,
+                    "table=%s is unreadable: %s".formatted(table.name(), log.getErrorKinds())));
+          }
+        });
+    return history.checkRecords().plus(new CheckResult(0, 0, List.copyOf(unreadableTables)));
+  }
+
+  @Override
+  public void close() {
+    querySender.close();
+    loadSender.close();
+  }
+
+  void drainRequests(Duration timeout) {
+    if (!Polling.waitUntil(timeout, () -> loadSender.isIdle() && querySender.isIdle())) {
+      loadSender.abandonLoads();
+      querySender.abandonQueries();
+    }
+  }
+
+  Warehouse getWarehouse() {
+    return warehouse;
+  }
+
+  LoadGenerator getLoadGenerator() {
+    return loadGenerator;
+  }
+
+  LoadSender getLoadSender() {
+    return loadSender;
+  }
+
+  QuerySender getQuerySender() {
+    return querySender;
+  }
+
+  private void recordLoad(LoadRecord load) {
+    if (load.visibleNanos() == LoadRecord.NEVER && load.sentNanos() != LoadRecord.NEVER) {
+      abandonedLoads.add(load);
+    } else {
+      history.recordLoad(load);
+    }
+  }
+
+  /** {@code VISIBLE} from {@code get_load_state} is an acknowledgment like any other. */
+  private LoadRecord resolveOutcome(LoadRecord load) {
+    return coordinators.getFirst().fetchLoadState(database, load.label()).equals("VISIBLE")
+        ? new LoadRecord(
+            load.table(),
+            load.label(),
+            load.changes(),
+            load.sentNanos(),
+            DriverClock.readNanos(),
+            Set.of())
+        : load;
+  }
+
+  private static <T> void runConcurrently(Collection<T> items, Consumer<T> action) {
+    items.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                SET_UP_CONCURRENCY,
+                item -> {
+                  action.accept(item);
+                  return item;
+                }))
+        .forEach(_ -> {});
+  }
+}

@@ -1,0 +1,55 @@
+package io.yardmaster.benchmark.driver;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+
+/** What one attempt of a load learned. */
+record LoadReply(Outcome outcome, long transactionId, String message) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  enum Outcome {
+    /** This attempt is visible. */
+    SUCCESS,
+    /** Another attempt is visible. */
+    FINISHED,
+    /** Another attempt holds the label and has not finished. */
+    RUNNING,
+    /** This attempt will never take effect. */
+    REFUSED,
+    /** The coordinator answered that this attempt may still become visible. */
+    PENDING,
+    /** The connection broke or timed out after the request was sent. */
+    UNANSWERED,
+    /** No connection could be opened. */
+    NOT_SENT
+  }
+
+  LoadReply(Outcome outcome) {
+    this(outcome, 0, "");
+  }
+
+  static LoadReply parseResponse(int httpStatus, byte[] body) {
+    JsonNode reply;
+    try {
+      reply = JSON.readTree(body);
+    } catch (IOException e) {
+      reply = JSON.missingNode();
+    }
+    return switch (httpStatus == 200 ? reply.path("Status").asText() : "") {
+      case "Success" -> new LoadReply(Outcome.SUCCESS, reply.path("TxnId").asLong(), "");
+      case "Label Already Exists" ->
+          new LoadReply(
+              reply.path("ExistingJobStatus").asText().equals("FINISHED")
+                  ? Outcome.FINISHED
+                  : Outcome.RUNNING);
+      case "Fail" -> new LoadReply(Outcome.REFUSED, 0, "Fail: " + reply.path("Message").asText());
+      case "Publish Timeout" -> new LoadReply(Outcome.PENDING, 0, "Publish Timeout");
+      default ->
+          new LoadReply(
+              Outcome.PENDING,
+              0,
+              "HTTP %d: %s".formatted(httpStatus, reply.path("Message").asText(reply.toString())));
+    };
+  }
+}

@@ -1,0 +1,200 @@
+package io.yardmaster.benchmark.driver;
+
+import io.yardmaster.benchmark.workload.QuerySql;
+import io.yardmaster.cli.cluster.ClusterException;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.history.Answer;
+import io.yardmaster.testing.history.History;
+import io.yardmaster.testing.history.LoadRecord;
+import io.yardmaster.testing.history.Query;
+import io.yardmaster.testing.history.QueryRecord;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pool of Connector/J connections, spread over the coordinators, that take queries from one
+ * queue. A failed query returns to the queue, so another connection retries it. Thread-safe.
+ */
+final class QuerySender implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_CONCURRENT_LOGIN_COUNT = 32;
+
+  private record PendingQuery(
+      long id,
+      Query query,
+      long scheduledNanos,
+      boolean audit,
+      RequestLog log,
+      CompletableFuture<Boolean> answered) {}
+
+  private final String database;
+  private final History history;
+  private final BlockingQueue<PendingQuery> queue = new LinkedTransferQueue<>();
+  private final Map<Long, PendingQuery> unfinishedQueries = new ConcurrentHashMap<>();
+  private final AtomicLong lastQueryId = new AtomicLong();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore loginPermits = new Semaphore(MAX_CONCURRENT_LOGIN_COUNT);
+  private final AtomicInteger openConnectionCount = new AtomicInteger();
+  private volatile String lastConnectionError = "none";
+
+  QuerySender(String database, History history) {
+    this.database = database;
+    this.history = history;
+  }
+
+  void openConnections(List<CoordinatorClient> coordinators, int connectionCount) {
+    for (int index = 0; index < connectionCount; index++) {
+      CoordinatorClient coordinator = coordinators.get(index % coordinators.size());
+      threads.submit(() -> serveQueries(coordinator));
+    }
+    if (!Polling.waitUntil(QUERY_TIMEOUT, () -> openConnectionCount.get() == connectionCount)) {
+      throw new ClusterException(
+          "Opened %d of %d connections; last error: %s"
+              .formatted(openConnectionCount.get(), connectionCount, lastConnectionError));
+    }
+  }
+
+  /** Returns whether {@code query} was answered before it timed out or was abandoned. */
+  CompletableFuture<Boolean> sendQuery(
+      Query query, long scheduledNanos, boolean audit, RequestLog log) {
+    PendingQuery request =
+        new PendingQuery(
+            lastQueryId.incrementAndGet(),
+            query,
+            scheduledNanos,
+            audit,
+            log,
+            new CompletableFuture<>());
+    unfinishedQueries.put(request.id(), request);
+    queue.add(request);
+    return request.answered();
+  }
+
+  boolean isIdle() {
+    return unfinishedQueries.isEmpty();
+  }
+
+  void abandonQueries() {
+    queue.clear();
+    unfinishedQueries.values().forEach(request -> finishQuery(request, null));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /** Keeps one connection open, and reconnects, until the thread is interrupted. */
+  private Void serveQueries(CoordinatorClient coordinator) throws InterruptedException {
+    while (true) {
+      try (Connection connection = logIn(coordinator);
+          Statement statement = connection.createStatement()) {
+        openConnectionCount.incrementAndGet();
+        try {
+          while (!connection.isClosed()) {
+            executeQuery(queue.take(), coordinator, statement);
+          }
+        } finally {
+          openConnectionCount.decrementAndGet();
+        }
+      } catch (SQLException e) {
+        lastConnectionError = e.toString();
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(500, 3000));
+    }
+  }
+
+  private Connection logIn(CoordinatorClient coordinator)
+      throws SQLException, InterruptedException {
+    loginPermits.acquire();
+    try {
+      return coordinator.openConnection();
+    } finally {
+      loginPermits.release();
+    }
+  }
+
+  private void executeQuery(
+      PendingQuery request, CoordinatorClient coordinator, Statement statement) {
+    if (request.answered().isDone()) {
+      return;
+    }
+    String sql = QuerySql.formatQuery(database, request.query());
+    long startNanos = DriverClock.readNanos();
+    try (ResultSet result = statement.executeQuery(sql)) {
+      long endNanos = DriverClock.readNanos();
+      Answer answer = QuerySql.readAnswer(request.query().shape(), result);
+      finishQuery(
+          request,
+          new QueryRecord(
+              request.query(),
+              coordinator.mysqlAddress(),
+              startNanos,
+              endNanos,
+              answer,
+              request.audit()));
+    } catch (SQLException e) {
+      // SQLSTATE class 08 is "connection exception".
+      if (String.valueOf(e.getSQLState()).startsWith("08")) {
+        request.log().recordConnectionFailure();
+      } else {
+        request.log().recordRefusal(request.query().shape() + ": " + e.getMessage());
+      }
+      retryQuery(request);
+    }
+  }
+
+  /** Waits a quarter of the query's age, which backs off exponentially. */
+  private void retryQuery(PendingQuery request) {
+    long ageNanos = DriverClock.readNanos() - request.scheduledNanos();
+    if (ageNanos > QUERY_TIMEOUT.toNanos()) {
+      finishQuery(request, null);
+    } else {
+      CompletableFuture.delayedExecutor(
+              Math.max(RETRY_DELAY.toNanos(), ageNanos / 4), TimeUnit.NANOSECONDS)
+          .execute(() -> queue.add(request));
+    }
+  }
+
+  /** Records the outcome once, even if an answer races with {@link #abandonQueries}. */
+  private void finishQuery(PendingQuery request, @Nullable QueryRecord record) {
+    unfinishedQueries.computeIfPresent(
+        request.id(),
+        (_, _) -> {
+          if (record == null) {
+            request
+                .log()
+                .recordTiming(
+                    new RequestLog.Timing(request.scheduledNanos(), LoadRecord.NEVER, ""));
+          } else {
+            history.recordQuery(record);
+            request
+                .log()
+                .recordTiming(
+                    new RequestLog.Timing(
+                        request.scheduledNanos(), record.endNanos(), record.coordinator()));
+          }
+          return null;
+        });
+    request.answered().complete(record != null);
+  }
+}

@@ -1,0 +1,213 @@
+package io.yardmaster.benchmark.driver;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.yardmaster.benchmark.workload.Load;
+import io.yardmaster.benchmark.workload.LoadGenerator;
+import io.yardmaster.benchmark.workload.QueryGenerator;
+import io.yardmaster.benchmark.workload.Table;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.history.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Running request generators. The open-loop ones keep to their schedule however slow the cluster
+ * is, and latency counts from the scheduled time. Its methods belong to one controlling thread.
+ */
+public final class Traffic {
+  private static final int JOB_WRITER_COUNT = 20;
+  private static final double DUPLICATE_SHARE = 0.02;
+  private static final Duration MAX_DUPLICATE_DELAY = Duration.ofMillis(200);
+
+  private final Driver driver;
+  private final TrafficShape shape;
+  private final SplittableRandom seeds;
+  private final RequestLog loads = new RequestLog();
+  private final RequestLog queries = new RequestLog();
+  private final Histogram lagMicros = new ConcurrentHistogram(2);
+  private final List<CompletableFuture<Void>> generators = new ArrayList<>();
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final long startNanos = DriverClock.readNanos();
+  private final AtomicLong sentLoadCount = new AtomicLong();
+  private long endNanos = Long.MAX_VALUE;
+  private volatile double loadRateFactor = 1;
+
+  Traffic(Driver driver, TrafficShape shape, SplittableRandom seeds) {
+    this.driver = driver;
+    this.shape = shape;
+    this.seeds = seeds;
+  }
+
+  void start() {
+    if (shape.loadsPerMinute() > 0) {
+      RandomGenerator random = seeds.split();
+      // Half of the loads arrive alone and half in jobs, so 40 loads make 21 arrivals.
+      double arrivalsPerSecond =
+          shape.loadsPerMinute() / 60 * (JOB_WRITER_COUNT + 1) / (2 * JOB_WRITER_COUNT);
+      startArrivals(
+          "load-generator", () -> arrivalsPerSecond * loadRateFactor, () -> prepareLoads(random));
+    }
+    if (shape.queriesPerSecond() > 0) {
+      QueryGenerator generator = createQueryGenerator(shape.queriesPerSecond());
+      startArrivals(
+          "query-generator",
+          generator::getArrivalsPerSecond,
+          () -> prepareQueries(generator.generateArrival()));
+    }
+    for (int client = 0; client < shape.closedLoopClientCount(); client++) {
+      sendNextClosedLoopLoad(seeds.split());
+    }
+  }
+
+  /** Multiplies the rate of open-loop loads, whose sizes stay the same. */
+  public void setLoadRateFactor(double factor) {
+    loadRateFactor = factor;
+  }
+
+  /** Sends {@code queryCount} additional queries in the same instant. */
+  public void sendQueryBurst(int queryCount) {
+    QueryGenerator generator = createQueryGenerator(queryCount);
+    prepareQueries(
+            Stream.generate(generator::generateArrival)
+                .flatMap(List::stream)
+                .limit(queryCount)
+                .toList())
+        .accept(DriverClock.readNanos());
+  }
+
+  public RequestLog getLoads() {
+    return loads;
+  }
+
+  public RequestLog getQueries() {
+    return queries;
+  }
+
+  /** Stops generating, and waits until each load has been acknowledged by some coordinator. */
+  public void finishLoads(Duration timeout) {
+    stopGenerators();
+    Polling.requireWithin(
+        timeout,
+        "all loads to become visible",
+        () -> loads.getFinishedCount() == sentLoadCount.get());
+  }
+
+  private void stopGenerators() {
+    endNanos = Math.min(endNanos, DriverClock.readNanos());
+    stopSignal.countDown();
+    generators.forEach(CompletableFuture::join);
+  }
+
+  /** Stops generating. Requests that are unfinished after {@code drainTimeout} count as failed. */
+  public TrafficResult stop(Duration drainTimeout) {
+    stopGenerators();
+    driver.drainRequests(drainTimeout);
+    return new TrafficResult(startNanos, endNanos, loads, queries, lagMicros);
+  }
+
+  /** Runs a Poisson process. Each arrival is prepared first, and sent when its time has come. */
+  private void startArrivals(
+      String threadName, DoubleSupplier arrivalsPerSecond, Supplier<LongConsumer> preparation) {
+    RandomGenerator random = seeds.split();
+    generators.add(
+        CompletableFuture.runAsync(
+            () -> {
+              long scheduledNanos = startNanos;
+              while (stopSignal.getCount() > 0) {
+                LongConsumer arrival = preparation.get();
+                scheduledNanos +=
+                    (long) (random.nextExponential() / arrivalsPerSecond.getAsDouble() * 1e9);
+                if (Uninterruptibles.awaitUninterruptibly(
+                    stopSignal, Duration.ofNanos(scheduledNanos - DriverClock.readNanos()))) {
+                  // A prepared load has locked its keys, so it is sent early rather than dropped.
+                  scheduledNanos = Math.min(scheduledNanos, DriverClock.readNanos());
+                }
+                lagMicros.recordValue(Math.max(0, DriverClock.readNanos() - scheduledNanos) / 1000);
+                arrival.accept(scheduledNanos);
+              }
+            },
+            task -> Thread.ofPlatform().name(threadName).daemon().start(task)));
+  }
+
+  private LongConsumer prepareLoads(RandomGenerator random) {
+    Table table = driver.getWarehouse().drawTable(random);
+    List<Load> arrival =
+        Stream.generate(
+                () ->
+                    driver
+                        .getLoadGenerator()
+                        .generateLoad(
+                            random,
+                            table,
+                            LoadGenerator.drawRowCount(random, shape.loadsPerMinute())))
+            .limit(random.nextInt(JOB_WRITER_COUNT + 1) == 0 ? JOB_WRITER_COUNT : 1)
+            .toList();
+    return scheduledNanos ->
+        arrival.forEach(load -> sendLoad(load, scheduledNanos, drawDuplicateDelay(random)));
+  }
+
+  /** Half of the duplicates race with their original, and the others mostly follow its reply. */
+  private static Optional<Duration> drawDuplicateDelay(RandomGenerator random) {
+    if (random.nextDouble() >= DUPLICATE_SHARE) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        random.nextBoolean()
+            ? Duration.ZERO
+            : Duration.ofNanos(random.nextLong(MAX_DUPLICATE_DELAY.toNanos())));
+  }
+
+  private void sendNextClosedLoopLoad(RandomGenerator random) {
+    if (stopSignal.getCount() > 0) {
+      Load load =
+          driver
+              .getLoadGenerator()
+              .generateLoad(random, driver.getWarehouse().drawTable(random), 1);
+      sendLoad(load, DriverClock.readNanos(), Optional.empty())
+          .thenRun(() -> sendNextClosedLoopLoad(random));
+    }
+  }
+
+  private CompletableFuture<Void> sendLoad(
+      Load load, long scheduledNanos, Optional<Duration> duplicateDelay) {
+    sentLoadCount.incrementAndGet();
+    return driver
+        .getLoadSender()
+        .sendLoad(load, scheduledNanos, duplicateDelay, loads)
+        .thenAccept(
+            visible -> {
+              if (visible && shape.readBack()) {
+                prepareQueries(List.of(QueryGenerator.createReadBackQuery(load)))
+                    .accept(DriverClock.readNanos());
+              }
+            });
+  }
+
+  private LongConsumer prepareQueries(List<Query> arrival) {
+    return scheduledNanos ->
+        arrival.forEach(
+            query -> driver.getQuerySender().sendQuery(query, scheduledNanos, false, queries));
+  }
+
+  private QueryGenerator createQueryGenerator(double queriesPerSecond) {
+    return new QueryGenerator(
+        driver.getWarehouse(),
+        driver.getLoadGenerator(),
+        seeds.split(),
+        shape.queryMix(),
+        queriesPerSecond);
+  }
+}

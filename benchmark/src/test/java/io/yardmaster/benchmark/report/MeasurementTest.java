@@ -1,0 +1,53 @@
+package io.yardmaster.benchmark.report;
+
+import static io.yardmaster.testing.history.LoadRecord.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.benchmark.driver.RequestLog.Timing;
+import io.yardmaster.benchmark.report.NodeMonitor.Sample;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MeasurementTest {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  @Test
+  void countsLoadThatNeverBecameVisibleAsInfinite() {
+    List<Timing> timings = new ArrayList<>(Collections.nCopies(98, createTiming(0, 5)));
+    timings.addAll(Collections.nCopies(2, new Timing(0, NEVER, "")));
+
+    Percentiles latency = Percentiles.ofTimings(timings);
+
+    assertThat(latency.p50()).isEqualTo(5);
+    assertThat(latency.p99()).isInfinite();
+  }
+
+  @Test
+  void countsOnlyIntervalsWithWaitingLoadsAsStalls() {
+    List<Timing> timings =
+        List.of(createTiming(0, 10), createTiming(5000, 5900), createTiming(5100, 5700));
+
+    assertThat(Stalls.findLongestStallMillis(timings, 9000 * NANOS_PER_MILLI)).isEqualTo(700);
+  }
+
+  @Test
+  void requiresCompactionToKeepUpAndNoUpwardTrendForLevellingOff() {
+    assertThat(isLevelledOff(second -> new Sample(20, 100L * second, 96L * second))).isTrue();
+    assertThat(isLevelledOff(second -> new Sample(20, 100L * second, 94L * second))).isFalse();
+    assertThat(isLevelledOff(second -> new Sample(2 * second, 100L * second, 96L * second)))
+        .isFalse();
+  }
+
+  private static boolean isLevelledOff(IntFunction<Sample> samples) {
+    return RowsetSummary.summarizeSamples(IntStream.range(0, 100).mapToObj(samples).toList())
+        .levelledOff();
+  }
+
+  private static Timing createTiming(long scheduledMillis, long completedMillis) {
+    return new Timing(scheduledMillis * NANOS_PER_MILLI, completedMillis * NANOS_PER_MILLI, "");
+  }
+}

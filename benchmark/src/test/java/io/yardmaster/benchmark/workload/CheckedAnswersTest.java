@@ -1,0 +1,180 @@
+package io.yardmaster.benchmark.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.testing.history.CheckResult;
+import io.yardmaster.testing.history.History;
+import io.yardmaster.testing.history.LoadRecord;
+import io.yardmaster.testing.history.Query;
+import io.yardmaster.testing.history.QueryRecord;
+import io.yardmaster.testing.history.QueryShape;
+import io.yardmaster.testing.history.Violation;
+import io.yardmaster.testing.history.Violation.Kind;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the workload's bodies and SQL on DuckDB, with each key model written as a view. A faithful
+ * database must pass the checker, and each way of mishandling one load must fail it.
+ */
+@ParameterizedClass
+@EnumSource(KeyModel.class)
+class CheckedAnswersTest {
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final History history = new History();
+  private final Table table;
+  private final LoadGenerator loads;
+  private final QueryGenerator queries;
+  private Connection database;
+  private long clock;
+
+  CheckedAnswersTest(KeyModel keyModel) {
+    table = new Table("facts", keyModel, 8, 4);
+    Warehouse warehouse = new Warehouse(List.of(table));
+    loads = new LoadGenerator(warehouse);
+    queries = new QueryGenerator(warehouse, loads, random, QueryMix.DASHBOARDS, 100);
+  }
+
+  @BeforeEach
+  void createDatabase() throws SQLException {
+    database = DriverManager.getConnection("jdbc:duckdb:");
+    executeSql(
+        """
+        CREATE TABLE hubs (id INT, region_id INT);
+        CREATE TABLE writes (position BIGINT, event_date DATE, shipment_id BIGINT, hub_id INT,
+          customer_id INT, status VARCHAR, parcel_count BIGINT, weight_grams BIGINT,
+          audit_code BIGINT, event_time TIMESTAMP)
+        """);
+    executeSql(Warehouse.formatSetUpStatements("main").getLast());
+    executeSql(
+        "CREATE VIEW facts AS "
+            + switch (table.keyModel()) {
+              case DUPLICATE -> "FROM writes";
+              case UNIQUE ->
+                  "SELECT DISTINCT ON (event_date, shipment_id) * FROM writes ORDER BY position DESC";
+              case AGGREGATE ->
+                  """
+          SELECT event_date, shipment_id, hub_id, customer_id, status, SUM(parcel_count) parcel_count,
+            SUM(weight_grams) weight_grams, SUM(audit_code) audit_code FROM writes GROUP BY ALL
+          """;
+            });
+    for (int count = 0; count < 10; count++) {
+      storeRows(acknowledgeLoad());
+    }
+  }
+
+  @AfterEach
+  void closeDatabase() throws SQLException {
+    database.close();
+  }
+
+  @Test
+  void verifiesEveryAnswerOfFaithfulDatabase() throws SQLException {
+    Set<QueryShape> shapes = EnumSet.noneOf(QueryShape.class);
+    int queryCount = 0;
+    while (queryCount < 40 || shapes.size() < QueryShape.values().length) {
+      storeRows(acknowledgeLoad());
+      for (Query query : queries.generateArrival()) {
+        runQuery(query, false);
+        shapes.add(query.shape());
+        queryCount++;
+      }
+    }
+
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(queryCount, 0, List.of()));
+  }
+
+  @Test
+  void catchesLostLoad() throws SQLException {
+    acknowledgeLoad();
+
+    assertThat(auditTable()).containsExactly(Kind.LOST);
+  }
+
+  @Test
+  void catchesStaleAnswer() throws SQLException {
+    List<String> rows = acknowledgeLoad();
+    runQuery(QueryGenerator.createAuditQuery(table), false);
+    storeRows(rows);
+
+    assertThat(auditTable()).containsExactly(Kind.STALE);
+  }
+
+  @Test
+  void catchesPartialLoad() throws SQLException {
+    List<String> rows = acknowledgeLoad();
+    storeRows(rows.subList(1, rows.size()));
+
+    assertThat(auditTable()).containsExactly(Kind.PARTIAL);
+  }
+
+  @Test
+  void catchesDuplicatedLoad() throws SQLException {
+    List<String> rows = acknowledgeLoad();
+    storeRows(rows);
+    // Repeating an upsert is observable only if it overwrites later ones.
+    for (int count = 0; count < 5; count++) {
+      storeRows(acknowledgeLoad());
+    }
+    storeRows(rows);
+
+    assertThat(auditTable())
+        .containsExactly(table.keyModel() == KeyModel.DUPLICATE ? Kind.DUPLICATED : Kind.PARTIAL);
+  }
+
+  /** Records a load as visible and returns its CSV lines, which the database does not have yet. */
+  private List<String> acknowledgeLoad() {
+    Load load = loads.generateLoad(random, table, 40);
+    loads.markAcknowledged(load);
+    history.recordLoad(
+        new LoadRecord(table.name(), load.label(), load.changes(), ++clock, ++clock, Set.of()));
+    return new String(load.body(), UTF_8).replaceAll("\"\\w+\":|[\"{}]", "").lines().toList();
+  }
+
+  private void storeRows(List<String> lines) throws SQLException {
+    executeSql(
+        lines.stream()
+            .map(line -> "(%d, '%s')".formatted(++clock, line.replace(",", "','")))
+            .collect(Collectors.joining(", ", "INSERT INTO writes VALUES ", "")));
+  }
+
+  private void runQuery(Query query, boolean audit) throws SQLException {
+    try (Statement statement = database.createStatement();
+        ResultSet result = statement.executeQuery(QuerySql.formatQuery("main", query))) {
+      history.recordQuery(
+          new QueryRecord(
+              query,
+              "duckdb",
+              ++clock,
+              ++clock,
+              QuerySql.readAnswer(query.shape(), result),
+              audit));
+    }
+  }
+
+  private List<Kind> auditTable() throws SQLException {
+    runQuery(QueryGenerator.createAuditQuery(table), true);
+    return history.checkRecords().violations().stream().map(Violation::kind).toList();
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Statement statement = database.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}
