@@ -27,6 +27,7 @@
     <module>testing</module>
     <module>benchmark</module>
     <module>simulator</module>
+    <module>distribution</module>
     <module>acceptance</module>
   </modules>
 
