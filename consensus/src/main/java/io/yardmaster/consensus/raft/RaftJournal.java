@@ -52,6 +52,12 @@ import org.jspecify.annotations.Nullable;
 public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(50);
 
+  static {
+    // Protobuf warns once per class that crafted input can slow down the library's old generated
+    // parsers. They read only checksummed files and requests of authenticated coordinators.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
   private final JournalContext context;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closeable directoryLock;

@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SPI(priority = 1)
 public final class RaftTransportFactory implements RaftRpcFactory {
-  static {
-    // Protobuf warns once per class that crafted input can slow down the library's old generated
-    // parsers. They read only checksummed files and requests of authenticated coordinators.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
-  }
-
   /** Node options that also carry the member's sender. */
   static final class TransportOptions extends NodeOptions {
     private final RaftRequestSender sender;
