@@ -1,0 +1,128 @@
+package io.yardmaster.storagenode.read;
+
+import io.yardmaster.engine.expression.Evaluator;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.storagenode.rowset.BinarySearch;
+import io.yardmaster.storagenode.rowset.Block;
+import io.yardmaster.storagenode.rowset.BlockCodec;
+import io.yardmaster.storagenode.rowset.Run;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of one run that lie in a key range and that no later predicate deletes. Columns
+ * that the run lacks read their defaults.
+ *
+ * <p>It seeks by a binary search that reads the blocks themselves. So there is no index to keep in
+ * memory, and a look-up in a million rows reads the keys of ten blocks.
+ */
+final class RunReader implements BatchReader {
+  private final ContentsReader owner;
+  private final Run run;
+  private final Projection projection;
+  private final int[] storedIndexes;
+  private final KeyRange range;
+  private final List<Evaluator> deletePredicates;
+  private final int batchesPerBlock;
+
+  /** Negative until the first read has sought the start of the range. */
+  private int blockIndex = -1;
+
+  private int nextRow;
+
+  /** With {@code batchesPerBlock} above 1, each block is read repeatedly and in less memory. */
+  RunReader(
+      ContentsReader owner,
+      Run run,
+      Projection projection,
+      KeyRange range,
+      List<Evaluator> deletePredicates,
+      int batchesPerBlock) {
+    this.owner = owner;
+    this.run = run;
+    this.projection = projection;
+    this.range = range;
+    this.deletePredicates = deletePredicates;
+    this.batchesPerBlock = batchesPerBlock;
+    storedIndexes = projection.getStoredIndexes(run.layout());
+  }
+
+  /** Returns true if the run's rows leave the column at {@code index} as it was (R6). */
+  boolean keepsColumn(int index) {
+    return storedIndexes[index] < 0 && run.layout().partial();
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    int blockCount = run.blocks().size();
+    if (blockIndex < 0) {
+      blockIndex =
+          range.lowerBound().length == 0
+              ? 0
+              : BinarySearch.countLeadingMatches(blockCount - 1, this::isBeforeRange);
+    }
+    if (blockIndex >= blockCount) {
+      return null;
+    }
+    Block block = run.blocks().get(blockIndex);
+    BlockCodec codec = owner.openBlock(block, run.layout());
+    int rowCount = block.getRowCount();
+    int fromRow = nextRow;
+    int endRow = rowCount;
+    if (range.getColumnCount() > 0) {
+      Vector[] keys = decodeKeys(codec, 0, rowCount);
+      fromRow =
+          Math.max(
+              fromRow,
+              BinarySearch.countLeadingMatches(rowCount, row -> range.startsAfter(keys, row)));
+      endRow = BinarySearch.countLeadingMatches(rowCount, row -> !range.endsBefore(keys, row));
+    }
+    int toRow = Math.min(endRow, fromRow + Math.ceilDiv(rowCount, batchesPerBlock));
+    nextRow = toRow < endRow ? toRow : 0;
+    if (toRow == endRow) {
+      blockIndex = endRow < rowCount ? blockCount : blockIndex + 1;
+    }
+    return fromRow < toRow ? removeDeletedRows(decodeRows(codec, fromRow, toRow)) : null;
+  }
+
+  private boolean isBeforeRange(int index) {
+    Block block = run.blocks().get(index);
+    int rowCount = block.getRowCount();
+    return range.startsAfter(
+        decodeKeys(owner.openBlock(block, run.layout()), rowCount - 1, rowCount), 0);
+  }
+
+  private Vector[] decodeKeys(BlockCodec codec, int fromRow, int toRow) {
+    Vector[] keys = new Vector[range.getColumnCount()];
+    Arrays.setAll(keys, index -> codec.decodeColumn(index, fromRow, toRow));
+    return keys;
+  }
+
+  private Batch decodeRows(BlockCodec codec, int fromRow, int toRow) {
+    Vector[] columns = new Vector[storedIndexes.length];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] =
+          storedIndexes[index] < 0
+              ? projection.createDefault(index).repeat(0, toRow - fromRow)
+              : codec.decodeColumn(storedIndexes[index], fromRow, toRow);
+    }
+    owner.countDecodedRows(toRow - fromRow);
+    return Batch.of(toRow - fromRow, columns);
+  }
+
+  private Batch removeDeletedRows(Batch batch) {
+    if (deletePredicates.isEmpty()) {
+      return batch;
+    }
+    boolean[] isDeleted = new boolean[batch.getRowCount()];
+    for (Evaluator predicate : deletePredicates) {
+      Vector matches = predicate.evaluate(batch);
+      for (int row = 0; row < isDeleted.length; row++) {
+        isDeleted[row] |= matches.getBoolean(row);
+      }
+    }
+    return batch.retainRows(row -> !isDeleted[row]);
+  }
+}
