@@ -48,6 +48,8 @@ final class EncodingFunctions {
         Signature.of(STRING, INTEGER, INTEGER),
         Types.STRING,
         row -> convertBase(row.getString(0), row.getLong(1), row.getLong(2)));
+    functions.addScalar(
+        "chr", Signature.of(INTEGER), Types.STRING, row -> formatCodePoint(row.getLong(0)));
     functions.addScalar("md5", UNARY, Types.STRING, row -> computeDigest("MD5", row));
     functions.addScalar("sha1", UNARY, Types.STRING, row -> computeDigest("SHA-1", row));
     functions.addScalar(
@@ -84,6 +86,14 @@ final class EncodingFunctions {
     } catch (NumberFormatException _) {
       return null;
     }
+  }
+
+  private static @Nullable String formatCodePoint(long codePoint) {
+    boolean isSurrogate =
+        codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+    return (codePoint < 0 || codePoint > Character.MAX_CODE_POINT || isSurrogate)
+        ? null
+        : Character.toString((int) codePoint);
   }
 
   private static String formatUnsigned(long value, int base) {
