@@ -4,7 +4,7 @@ grammar Sql;
 
 options { caseInsensitive = true; }
 
-import Query, Tokens;
+import Statement, Query, Tokens;
 
 standaloneQuery: query ';'* EOF;
 

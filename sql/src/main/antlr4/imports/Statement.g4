@@ -1,0 +1,303 @@
+// Every statement other than a query.
+parser grammar Statement;
+
+standaloneStatement: (writeStatement | readStatement | sessionStatement | unsupportedStatement ~';'*) ';'* EOF;
+
+standaloneIndex: indexDefinition EOF;
+
+writeStatement
+  : insertStatement | updateStatement | deleteStatement | catalogStatement | createTableStatement
+  | createViewStatement | alterTableStatement | accountStatement | clusterStatement
+  ;
+
+readStatement: explainStatement | describeStatement | showStatement | showTransactionsStatement | checkTableStatement;
+
+// The first words of statements that Doris or MySQL has, so that the error can name them.
+unsupportedStatement
+  : 'ANALYZE' | 'BACKUP' | 'CALL' | 'CLEAN' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'INSTALL'
+  | 'LOAD' | 'LOCK' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
+  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNLOCK' | 'ADMIN' 'SET' | 'INSERT' ('OVERWRITE' | 'IGNORE')
+  | ('CREATE' | 'DROP' | 'ALTER')
+    ( 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'INDEX' | 'JOB' | 'MATERIALIZED' 'VIEW' | 'PROCEDURE' | 'REPOSITORY'
+    | 'RESOURCE' | 'ROUTINE' 'LOAD' | 'ROW' 'POLICY' | 'TEMPORARY' | 'TRIGGER' | 'WORKLOAD')
+  | 'ADMIN'? 'SHOW' ('ALTER' | 'BACKUP' | 'EXPORT' | 'FRONTEND' 'CONFIG' | 'PROC' | ('STREAM' | 'ROUTINE')? 'LOAD')
+  ;
+
+// Sessions
+
+sessionStatement
+  : 'USE' qualifiedName                                                          #useDatabase
+  | 'SET' variableScope? 'TRANSACTION' transactionMode (',' transactionMode)*    #setTransaction
+  | 'SET' variableAssignment (',' variableAssignment)*                           #setVariables
+  | ('BEGIN' 'WORK'? | 'START' 'TRANSACTION' transactionMode?)                   #beginTransaction
+  | ('COMMIT' | rollback='ROLLBACK') 'WORK'?                                     #endTransaction
+  | 'KILL' ('CONNECTION' | queryOnly='QUERY')? INTEGER_LITERAL                   #kill
+  ;
+
+variableAssignment
+  : ('NAMES' | 'CHARSET' | 'CHARACTER' 'SET') (name=nameOrString | 'DEFAULT' | 'BINARY')
+    ('COLLATE' collation=nameOrString)?                                          #assignCharacterSet
+  | '@' identifier ('=' | ':=') expression                                       #assignUserVariable
+  | (variableScope? identifier | SYSTEM_VARIABLE) ('=' | ':=')
+    (expression | keyword=('DEFAULT' | 'ON' | 'BINARY'))                         #assignSystemVariable
+  ;
+
+variableScope: global='GLOBAL' | 'SESSION' | 'LOCAL';
+
+transactionMode
+  : 'ISOLATION' 'LEVEL' isolationLevel
+  | 'READ' (readOnly='ONLY' | 'WRITE')
+  ;
+
+isolationLevel: 'READ' ('COMMITTED' | 'UNCOMMITTED') | 'REPEATABLE' 'READ' | 'SERIALIZABLE';
+
+// Data
+
+explainStatement: ('EXPLAIN' | 'DESC' | 'DESCRIBE') (analyze='ANALYZE' | 'VERBOSE')? query;
+
+insertStatement
+  : 'INSERT' 'INTO' qualifiedName partitionSelection?
+    ('WITH' 'LABEL' label=nameOrString)? columns=identifierList?
+    (('VALUES' | 'VALUE') insertRow (',' insertRow)* | query)
+  ;
+
+insertRow: '(' insertValue (',' insertValue)* ')';
+
+// A constant is also an expression; the first alternative saves eight tree nodes for each value.
+insertValue: constantValue | expression | 'DEFAULT';
+
+updateStatement
+  : 'UPDATE' qualifiedName ('AS'? alias=identifier)? 'SET' columnAssignment (',' columnAssignment)*
+    ('WHERE' where=expression)?
+  ;
+
+columnAssignment: qualifiedName '=' expression;
+
+deleteStatement
+  : 'DELETE' 'FROM' qualifiedName partitionSelection? ('AS'? alias=identifier)? ('WHERE' where=expression)?
+  ;
+
+partitionSelection: ('PARTITION' | 'PARTITIONS') (identifierList | identifier);
+
+// Databases, tables and views
+
+catalogStatement
+  : 'CREATE' ('DATABASE' | 'SCHEMA') ifNotExists? qualifiedName propertiesClause?  #createDatabase
+  | 'DROP' ('DATABASE' | 'SCHEMA') ifExists? qualifiedName force='FORCE'?        #dropDatabase
+  | 'ALTER' ('DATABASE' | 'SCHEMA') qualifiedName 'RENAME' 'TO'? identifier      #renameDatabase
+  | 'DROP' ('TABLE' | view='VIEW') ifExists? qualifiedName force='FORCE'?        #dropTable
+  | 'TRUNCATE' 'TABLE'? qualifiedName partitionSelection? force='FORCE'?         #truncateTable
+  | 'RECOVER' 'DATABASE' qualifiedName recoveryOptions                           #recoverDatabase
+  | 'RECOVER' 'TABLE' qualifiedName recoveryOptions                              #recoverTable
+  | 'RECOVER' 'PARTITION' identifier recoveryOptions 'FROM' qualifiedName        #recoverPartition
+  ;
+
+recoveryOptions: id=INTEGER_LITERAL? ('AS' newName=identifier)?;
+
+createTableStatement
+  : 'CREATE' 'TABLE' ifNotExists? name=qualifiedName ('LIKE' template=qualifiedName | tableDefinition ('AS' query)?)
+  ;
+
+createViewStatement
+  : ('CREATE' ('OR' replace='REPLACE')? | alter='ALTER') 'VIEW' ifNotExists? qualifiedName
+    ('(' viewColumn (',' viewColumn)* ')')? commentClause? 'AS' query
+  ;
+
+ifExists: 'IF' 'EXISTS';
+
+ifNotExists: 'IF' 'NOT' 'EXISTS';
+
+viewColumn: identifier commentClause?;
+
+tableDefinition
+  : ('(' tableElement (',' tableElement)* ','? ')')?
+    ('ENGINE' '='? engine=identifier)?
+    keyClause? commentClause? partitionClause? distributionClause? propertiesClause?
+  ;
+
+tableElement: indexDefinition | keyConstraint | columnDefinition;
+
+indexDefinition
+  : 'INDEX' ifNotExists? name=identifier identifierList ('USING' kind=identifier)? propertiesClause? commentClause?
+  ;
+
+// MySQL's form. It is parsed so that the error can name the clause to use instead.
+keyConstraint: ('PRIMARY' | 'UNIQUE') 'KEY' identifier? identifierList;
+
+columnDefinition
+  : identifier columnType key='KEY'?
+    aggregation=('SUM' | 'MIN' | 'MAX' | 'REPLACE' | 'REPLACE_IF_NOT_NULL' | 'HLL_UNION' | 'BITMAP_UNION')?
+    columnAttribute*
+  ;
+
+columnType
+  : name=('ARRAY' | 'MAP' | 'STRUCT') '<' ~('>' | '>>')* ('>' | '>>')+
+  | identifier 'PRECISION'? ('(' (INTEGER_LITERAL (',' INTEGER_LITERAL)? | '*') ')')? unsigned='UNSIGNED'?
+  ;
+
+columnAttribute
+  : not='NOT'? 'NULL'                                                            #nullabilityAttribute
+  | 'DEFAULT' (constantValue | currentTime)                                      #defaultAttribute
+  | commentClause                                                                #commentAttribute
+  | ( 'AUTO_INCREMENT' ('(' INTEGER_LITERAL ')')? | 'ON' 'UPDATE' currentTime | 'PRIMARY' 'KEY'
+    | ('GENERATED' 'ALWAYS')? 'AS' '(' expression ')')                           #unsupportedAttribute
+  ;
+
+constantValue
+  : sign=('-' | '+')? number=(INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL)
+  | STRING_LITERAL
+  | keyword=('NULL' | 'TRUE' | 'FALSE')
+  ;
+
+currentTime: name=('CURRENT_TIMESTAMP' | 'CURRENT_DATE') ('(' INTEGER_LITERAL? ')')?;
+
+keyClause: model=('DUPLICATE' | 'UNIQUE' | 'AGGREGATE') 'KEY' identifierList;
+
+commentClause: 'COMMENT' '='? STRING_LITERAL;
+
+partitionClause
+  : auto='AUTO'? 'PARTITION' 'BY' kind=('RANGE' | 'LIST')
+    ('(' 'DATE_TRUNC' '(' truncated=identifier ',' unit=STRING_LITERAL ')' ')' | identifierList)
+    ('(' (partitionElement (',' partitionElement)*)? ')')?
+  ;
+
+partitionElement: partitionDefinition | partitionSeries;
+
+partitionDefinition
+  : 'PARTITION' ifNotExists? identifier 'VALUES'
+    ( 'LESS' 'THAN' (upper=partitionKey | 'MAXVALUE')
+    | '[' lower=partitionKey ',' upper=partitionKey ')'
+    | in='IN' '(' (listedKeys+=partitionKey (',' listedKeys+=partitionKey)* | partitionValue (',' partitionValue)*) ')'
+    )
+    propertyList?
+  ;
+
+partitionSeries
+  : 'FROM' lower=partitionKey 'TO' upper=partitionKey 'INTERVAL' INTEGER_LITERAL
+    unit=('YEAR' | 'MONTH' | 'WEEK' | 'DAY' | 'HOUR')?
+  ;
+
+partitionKey: '(' partitionValue (',' partitionValue)* ')';
+
+partitionValue: constantValue | 'MAXVALUE';
+
+distributionClause: 'DISTRIBUTED' 'BY' ('HASH' identifierList | 'RANDOM') ('BUCKETS' (INTEGER_LITERAL | 'AUTO'))?;
+
+propertiesClause: 'PROPERTIES' propertyList;
+
+propertyList: '(' (property (',' property)*)? ')';
+
+property: key=STRING_LITERAL '=' constantValue;
+
+alterTableStatement
+  : 'ALTER' 'TABLE' qualifiedName (definitionChange (',' definitionChange)* | tableChange (',' tableChange)*)
+  ;
+
+definitionChange
+  : 'ADD' 'COLUMN' ( columnDefinition (first='FIRST' | 'AFTER' after=identifier)?
+                   | '(' columnDefinition (',' columnDefinition)* ')')           #addColumns
+  | 'DROP' 'COLUMN' identifier                                                   #dropColumn
+  | 'RENAME' 'COLUMN' name=identifier 'TO'? newName=identifier                   #renameColumn
+  | 'MODIFY' 'COLUMN' identifier commentClause                                   #modifyColumnComment
+  | 'MODIFY' 'COLUMN' columnDefinition                                           #modifyColumn
+  | 'MODIFY' commentClause                                                       #modifyComment
+  | 'SET' propertyList                                                           #setProperties
+  ;
+
+tableChange
+  : 'ADD' (partitionDefinition | 'PARTITIONS' partitionSeries) distributionClause? propertiesClause?
+                                                                                 #addPartitions
+  | 'DROP' 'PARTITION' ifExists? identifier force='FORCE'?                       #dropPartition
+  | 'RENAME' 'PARTITION' name=identifier 'TO'? newName=identifier                #renamePartition
+  | 'RENAME' 'TO'? identifier                                                    #renameTable
+  | 'REPLACE' 'WITH' 'TABLE' identifier propertiesClause?                        #replaceTable
+  ;
+
+// Users, roles and privileges
+
+accountStatement
+  : 'CREATE' 'USER' ifNotExists? account passwordClause? ('DEFAULT' 'ROLE' role=nameOrString)?
+                                                                                 #createUser
+  | 'ALTER' 'USER' account passwordClause                                        #alterUser
+  | 'SET' 'PASSWORD' ('FOR' account)? '=' (plainText='PASSWORD' '(' STRING_LITERAL ')' | STRING_LITERAL)
+                                                                                 #setPassword
+  | 'DROP' 'USER' ifExists? account                                              #dropUser
+  | 'CREATE' 'ROLE' ifNotExists? nameOrString                                    #createRole
+  | 'DROP' 'ROLE' ifExists? nameOrString                                         #dropRole
+  | ('GRANT' | revoke='REVOKE') privilege (',' privilege)* 'ON' privilegeScope ('TO' | 'FROM')
+    ('ROLE' role=nameOrString | account)                                         #changePrivileges
+  | ('GRANT' | revoke='REVOKE') nameOrString (',' nameOrString)* ('TO' | 'FROM') account
+                                                                                 #changeRoles
+  ;
+
+account: user=nameOrString ('@' host=nameOrString)?;
+
+passwordClause: 'IDENTIFIED' ('WITH' plugin=nameOrString)? 'BY' hashed='PASSWORD'? STRING_LITERAL;
+
+privilege: 'ALL' 'PRIVILEGES'? | 'SELECT' | identifier;
+
+privilegeScope: scopePart ('.' scopePart)*;
+
+scopePart: '*' | identifier;
+
+// The cluster
+
+clusterStatement
+  : 'ALTER' 'SYSTEM' 'ADD' 'BACKEND' stringList propertiesClause?                #addNodes
+  | 'ALTER' 'SYSTEM' ('DROP' | 'DROPP') 'BACKEND' stringList                     #dropNodes
+  | ('ALTER' 'SYSTEM' | cancel='CANCEL') 'DECOMMISSION' 'BACKEND' stringList     #decommissionNodes
+  | 'ALTER' 'SYSTEM' ('ADD' | drop='DROP') ('FOLLOWER' | observer='OBSERVER') STRING_LITERAL
+                                                                                 #changeCoordinators
+  | 'ALTER' 'SYSTEM' 'TRANSFER' 'MASTER' ('TO' STRING_LITERAL)?                  #transferMaster
+  | 'ADMIN' 'REPAIR' 'TABLE' qualifiedName                                       #repairTable
+  ;
+
+checkTableStatement: 'ADMIN' 'CHECK' 'TABLE' qualifiedName partitionSelection?;
+
+stringList: STRING_LITERAL (',' STRING_LITERAL)*;
+
+// SHOW
+
+describeStatement: ('DESC' | 'DESCRIBE' | 'EXPLAIN') qualifiedName;
+
+showStatement
+  : 'ADMIN'? 'SHOW' full='FULL'? (catalogListing | clusterListing | serverListing)
+    ('LIKE' pattern=STRING_LITERAL | 'WHERE' where=expression)? orderBy? limit?
+  ;
+
+catalogListing
+  : ('DATABASES' | 'SCHEMAS')                                                    #showDatabases
+  | ('TABLES' | views='VIEWS') databaseClause?                                   #showTables
+  | 'TABLE' 'STATUS' databaseClause?                                             #showTableStatus
+  | ('COLUMNS' | 'FIELDS') ('FROM' | 'IN') qualifiedName databaseClause?         #showColumns
+  | ('INDEX' | 'INDEXES' | 'KEYS') ('FROM' | 'IN') qualifiedName databaseClause? #showIndexes
+  | 'CREATE' ('TABLE' | 'VIEW') qualifiedName                                    #showCreateTable
+  | 'CREATE' ('DATABASE' | 'SCHEMA') ifNotExists? qualifiedName                  #showCreateDatabase
+  | 'CATALOG' 'RECYCLE' 'BIN'                                                    #showRecycleBin
+  ;
+
+clusterListing
+  : 'BACKENDS'                                                                   #showNodes
+  | 'FRONTENDS'                                                                  #showCoordinators
+  | 'PARTITIONS' 'FROM' qualifiedName                                            #showPartitions
+  | ('TABLETS' | 'REPLICA' 'STATUS') 'FROM' qualifiedName partitionSelection?    #showReplicas
+  | 'TABLET' INTEGER_LITERAL                                                     #showTablet
+  | 'REPLICA' 'DISTRIBUTION' 'FROM' qualifiedName partitionSelection?            #showReplicaDistribution
+  | 'DATA' ('FROM' qualifiedName)?                                               #showData
+  ;
+
+showTransactionsStatement: 'SHOW' ('TRANSACTION' | 'TRANSACTIONS') databaseClause? ('WHERE' expression)?;
+
+serverListing
+  : variableScope? 'VARIABLES'                                                   #showVariables
+  | 'PROCESSLIST'                                                                #showProcessList
+  | all='ALL'? 'GRANTS' ('FOR' (account | 'CURRENT_USER' ('(' ')')?))?           #showGrants
+  | 'ROLES'                                                                      #showRoles
+  | (variableScope | 'STORAGE' | 'CHARACTER' | routine=('PROCEDURE' | 'FUNCTION'))?
+    subject=( 'STATUS' | 'ENGINES' | 'CHARSET' | 'SET' | 'COLLATION' | 'WARNINGS' | 'ERRORS' | 'PLUGINS'
+            | 'PRIVILEGES' | 'TRIGGERS' | 'EVENTS' | 'CATALOGS') databaseClause? #showConstants
+  ;
+
+databaseClause: ('FROM' | 'IN') qualifiedName;
+
+nameOrString: identifier | STRING_LITERAL;

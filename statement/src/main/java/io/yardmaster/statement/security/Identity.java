@@ -1,0 +1,99 @@
+package io.yardmaster.statement.security;
+
+import static io.yardmaster.statement.support.Errors.createError;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Grant;
+import java.util.List;
+
+/**
+ * An authenticated user. Each check reads the grants from the given image, so GRANT, REVOKE and
+ * DROP USER apply to open connections.
+ *
+ * @param host the client's IP address
+ */
+public record Identity(String user, String host) {
+  /** In place of a database or table name: all of them. */
+  public static final String ALL = "";
+
+  public boolean hasPrivilege(
+      MetadataImage image, Privilege privilege, String database, String table) {
+    for (Grant grant : getGrants(image)) {
+      if (privilege.isImpliedBy(grant)
+          && coversName(grant.getDatabase(), database)
+          && coversName(grant.getTable(), table)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasGlobalPrivilege(MetadataImage image, Privilege privilege) {
+    return hasPrivilege(image, privilege, ALL, ALL);
+  }
+
+  /**
+   * Throws {@code ACCESS_DENIED}, whether or not the object exists, if the privilege is missing.
+   */
+  public void checkPrivilege(
+      MetadataImage image, Privilege privilege, String database, String table) {
+    if (!hasPrivilege(image, privilege, database, table)) {
+      throw createDenial(privilege.name(), database, table);
+    }
+  }
+
+  public void checkGlobalPrivilege(MetadataImage image, Privilege privilege) {
+    checkPrivilege(image, privilege, ALL, ALL);
+  }
+
+  /** Returns whether the user has any privilege on the object or on a part of it. */
+  public boolean canSee(MetadataImage image, String database, String table) {
+    return getGrants(image).stream()
+        .anyMatch(
+            grant ->
+                coversName(grant.getDatabase(), database)
+                    && (table.equals(ALL) || coversName(grant.getTable(), table)));
+  }
+
+  public void checkCanSee(MetadataImage image, String database, String table) {
+    if (!canSee(image, database, table)) {
+      throw createDenial("a privilege", database, table);
+    }
+  }
+
+  /** Throws {@code ACCESS_DENIED} unless the user may see nodes and coordinators. */
+  public void checkCanSeeCluster(MetadataImage image) {
+    if (!hasGlobalPrivilege(image, Privilege.NODE_PRIV)) {
+      checkGlobalPrivilege(image, Privilege.ADMIN_PRIV);
+    }
+  }
+
+  /** Returns a scope as GRANT spells it, such as {@code freight.*}. */
+  public static String formatScope(String database, String table) {
+    return (database.equals(ALL) ? "*" : database) + "." + (table.equals(ALL) ? "*" : table);
+  }
+
+  @Override
+  public String toString() {
+    return "'" + user + "'@'" + host + "'";
+  }
+
+  private List<Grant> getGrants(MetadataImage image) {
+    return AccountDirectory.of(image).getEffectiveGrants(user);
+  }
+
+  private static boolean coversName(String grantedName, String name) {
+    return grantedName.equals(ALL) || grantedName.equals(name);
+  }
+
+  private YardmasterException createDenial(String requirement, String database, String table) {
+    return createError(
+        ErrorCode.ACCESS_DENIED,
+        "Access denied for user %s: needs %s on %s",
+        this,
+        requirement,
+        formatScope(database, table));
+  }
+}

@@ -1,0 +1,96 @@
+package io.yardmaster.statement.support;
+
+import static io.yardmaster.statement.support.Errors.createError;
+
+import com.google.common.collect.Iterables;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinitionOrBuilder;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Look-ups in a table's definition. */
+public final class Tables {
+  private Tables() {}
+
+  public static List<ColumnDefinition> getVisibleColumns(TableDefinitionOrBuilder definition) {
+    return definition.getColumnsList().stream().filter(column -> !column.getHidden()).toList();
+  }
+
+  /** Returns the index of the column with {@code name}, ignoring case. */
+  public static int getColumnIndex(TableDefinitionOrBuilder definition, String name) {
+    int index =
+        Iterables.indexOf(
+            definition.getColumnsList(), column -> column.getName().equalsIgnoreCase(name));
+    if (index < 0) {
+      throw createError(ErrorCode.COLUMN_NOT_FOUND, "Unknown column '%s'", name);
+    }
+    return index;
+  }
+
+  public static List<ColumnDefinition> getColumnsById(
+      TableDefinitionOrBuilder definition, List<Integer> columnIds) {
+    return columnIds.stream()
+        .map(
+            id ->
+                Iterables.find(
+                    definition.getColumnsList(), column -> column.getColumn().getColumnId() == id))
+        .toList();
+  }
+
+  public static List<ColumnDefinition> getPartitionColumns(TableDefinitionOrBuilder definition) {
+    return getColumnsById(definition, definition.getPartitioning().getColumnIdsList());
+  }
+
+  public static List<ColumnDefinition> getDistributionColumns(TableDefinitionOrBuilder definition) {
+    return getColumnsById(definition, definition.getDistribution().getColumnIdsList());
+  }
+
+  public static List<ColumnDefinition> getKeyColumns(TableDefinitionOrBuilder definition) {
+    return definition.getColumnsList().subList(0, definition.getKeyColumnCount());
+  }
+
+  public static Optional<ColumnDefinition> findSequenceColumn(TableDefinitionOrBuilder definition) {
+    return definition.hasSequenceColumnId()
+        ? Optional.of(
+            getColumnsById(definition, List.of(definition.getSequenceColumnId())).getFirst())
+        : Optional.empty();
+  }
+
+  public static List<String> getNames(List<ColumnDefinition> columns) {
+    return columns.stream().map(ColumnDefinition::getName).toList();
+  }
+
+  /** Returns the named partitions, or all of them if {@code names} is empty. */
+  public static List<Partition> getPartitions(
+      MetadataImage image, Table table, List<String> names) {
+    Stream<PartitionIndex.Entry> entries =
+        names.isEmpty()
+            ? table.partitions().getEntries().stream()
+            : names.stream()
+                .distinct()
+                .map(
+                    name ->
+                        table
+                            .partitions()
+                            .findByName(name)
+                            .orElseThrow(
+                                () ->
+                                    createError(
+                                        ErrorCode.PARTITION_NOT_FOUND,
+                                        "Unknown partition '%s' in table '%s'",
+                                        name,
+                                        table.name())));
+    return entries.map(entry -> image.getPartition(entry.id())).toList();
+  }
+
+  /** Returns the rows that were loaded, before replacement, aggregation and deletion. */
+  public static long countLoadedRows(MetadataImage image, Table table) {
+    return getPartitions(image, table, List.of()).stream().mapToLong(Partition::rowCount).sum();
+  }
+}

@@ -1,0 +1,5 @@
+/** Small utilities that all statement packages share. */
+@NullMarked
+package io.yardmaster.statement.support;
+
+import org.jspecify.annotations.NullMarked;

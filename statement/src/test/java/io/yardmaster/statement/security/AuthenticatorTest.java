@@ -1,0 +1,110 @@
+package io.yardmaster.statement.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.InetAddresses;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Account;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+  private static final InetAddress LOCAL = InetAddress.getLoopbackAddress();
+  private static final InetAddress REMOTE = InetAddresses.forString("192.0.2.1");
+
+  private final CredentialCodec codec = new CredentialCodec("cluster secret");
+  private final AtomicLong nanos = new AtomicLong();
+  private MetadataImage image = MetadataImage.EMPTY;
+  private CompletableFuture<?> barrier = CompletableFuture.completedFuture(null);
+  private final Authenticator authenticator =
+      new Authenticator(
+          () -> image, () -> barrier, codec, "", nanos::get, new SimpleMeterRegistry());
+
+  @Test
+  void admitsRootWithoutAPasswordOnlyFromLoopback() {
+    assertThat(canLogIn("root", "", LOCAL)).isTrue();
+    assertThat(canLogIn("root", "", REMOTE)).isFalse();
+    assertThat(canLogIn("unknown", "", LOCAL)).isFalse();
+  }
+
+  @Test
+  void trustsNoLocalImageBeforeTheFirstReadBarrier() {
+    barrier =
+        CompletableFuture.failedFuture(new YardmasterException(ErrorCode.UNAVAILABLE, "No master"));
+
+    assertThat(canLogIn("root", "", LOCAL)).isFalse();
+  }
+
+  @Test
+  void checksTheHostPattern() {
+    storeUser("192.0.2.%", codec);
+
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+    assertThat(canLogIn("loader", "secret", LOCAL)).isFalse();
+  }
+
+  @Test
+  void throttlesFailuresOfOneAddressUntilTimePasses() {
+    storeUser("%", codec);
+    for (int attempt = 0; attempt < LoginThrottle.USER_BURST; attempt++) {
+      assertThat(canLogIn("loader", "guess" + attempt, REMOTE)).isFalse();
+    }
+
+    assertThat(canLogIn("loader", "secret", REMOTE)).isFalse();
+    assertThat(canLogIn("loader", "secret", LOCAL)).isTrue();
+    nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+  }
+
+  @Test
+  void verifiesTheSaltedHashAfterTheClusterSecretChanged() {
+    storeUser("%", new CredentialCodec("previous secret"));
+
+    assertThat(canLogIn("loader", "", LOCAL)).isFalse();
+    assertThat(canLogIn("loader", "secret", LOCAL)).isTrue();
+    assertThat(canLogIn("loader", "wrong", LOCAL)).isFalse();
+  }
+
+  @Test
+  void storesEqualPasswordsDifferently() {
+    Set<ScrambleScheme> schemes = EnumSet.allOf(ScrambleScheme.class);
+
+    assertThat(codec.encodePassword("secret", schemes).values())
+        .doesNotContainAnyElementsOf(codec.encodePassword("secret", schemes).values());
+  }
+
+  private void storeUser(String host, CredentialCodec encoder) {
+    Account user =
+        Account.newBuilder()
+            .setName("loader")
+            .setHost(host)
+            .putAllCredentials(
+                encoder.encodePassword("secret", EnumSet.allOf(ScrambleScheme.class)))
+            .build();
+    image =
+        new MetadataImage(
+            1,
+            image.cluster(),
+            image.nodes(),
+            image.catalog(),
+            image.accounts().withAccount(user),
+            image.partitions(),
+            image.unfinishedTransactions(),
+            image.idBlocks());
+  }
+
+  private boolean canLogIn(String user, String password, InetAddress address) {
+    return authenticator
+        .authenticate(user, password, address)
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+}
