@@ -32,9 +32,9 @@ public final class SqlText {
    *
    * @param segments the exact text before, between and after the arguments, without the comments
    *     that precede or follow the statement
-   * @param arguments a Constant or Parameter for each token that was taken out
+   * @param arguments one for each token that was taken out
    */
-  public record Normalized(List<String> segments, List<SqlExpression> arguments) {}
+  public record Normalized(List<String> segments, List<SqlExpression.Argument> arguments) {}
 
   private SqlText(String sql, List<Token> tokens, int[] parameterTokenIndexes) {
     this.sql = sql;
@@ -113,12 +113,12 @@ public final class SqlText {
   /** Separates the literals and parameters from the rest of the text. */
   public Normalized normalize() {
     List<String> segments = new ArrayList<>();
-    List<SqlExpression> arguments = new ArrayList<>();
+    List<SqlExpression.Argument> arguments = new ArrayList<>();
     int segmentStart = getStart(0);
     int end = segmentStart;
     for (int index = 0; index < tokens.size() - 1; index++) {
       end = getEnd(index);
-      SqlExpression argument = decodeArgument(tokens.get(index));
+      SqlExpression.Argument argument = decodeArgument(tokens.get(index));
       if (argument != null) {
         segments.add(getText(segmentStart, getStart(index)));
         arguments.add(argument);
@@ -130,7 +130,7 @@ public final class SqlText {
   }
 
   /** Returns the Constant or Parameter that {@code token} denotes, or null for other tokens. */
-  @Nullable SqlExpression decodeArgument(Token token) {
+  SqlExpression.@Nullable Argument decodeArgument(Token token) {
     int tokenIndex = token.getTokenIndex();
     if (token.getType() == QUESTION_MARK) {
       return new SqlExpression.Parameter(

@@ -7,13 +7,18 @@ import org.jspecify.annotations.Nullable;
  * A scalar expression. Operators and special syntax are reduced to {@link Call}s where possible.
  */
 public sealed interface SqlExpression {
+  /** A value that differs between statements with the same normalized text. */
+  sealed interface Argument extends SqlExpression {
+    int tokenIndex();
+  }
+
   /**
    * A constant.
    *
    * @param value null, or a Boolean, Long, BigDecimal, Double or String
    * @param tokenIndex the token that {@code value} was decoded from, or {@link #NO_TOKEN}
    */
-  record Constant(@Nullable Object value, int tokenIndex) implements SqlExpression {
+  record Constant(@Nullable Object value, int tokenIndex) implements Argument {
     public static final int NO_TOKEN = -1;
 
     public Constant(@Nullable Object value) {
@@ -22,7 +27,7 @@ public sealed interface SqlExpression {
   }
 
   /** A {@code ?}. {@code index} counts from 0 in the order of the text. */
-  record Parameter(int index, int tokenIndex) implements SqlExpression {}
+  record Parameter(int index, int tokenIndex) implements Argument {}
 
   /** {@code [[database.]table.]column}. */
   record ColumnName(List<String> parts) implements SqlExpression {}

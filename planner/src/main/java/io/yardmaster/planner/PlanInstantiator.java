@@ -1,0 +1,91 @@
+package io.yardmaster.planner;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.planner.expression.ConstantFolder;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
+import io.yardmaster.planner.plan.LogicalPlan.Filter;
+import io.yardmaster.planner.plan.LogicalPlan.Join;
+import io.yardmaster.planner.plan.LogicalPlan.Project;
+import io.yardmaster.planner.plan.LogicalPlan.Scan;
+import io.yardmaster.planner.plan.LogicalPlan.Sort;
+import io.yardmaster.planner.plan.LogicalPlan.UnionAll;
+import io.yardmaster.planner.plan.LogicalPlan.Values;
+import io.yardmaster.planner.plan.LogicalPlan.Window;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a plan with values in its slots, and removes what those values make unnecessary. */
+final class PlanInstantiator {
+  private final ConstantFolder folder;
+
+  PlanInstantiator(List<Constant> slotValues) {
+    this.folder = new ConstantFolder(slotValues::get);
+  }
+
+  LogicalPlan instantiatePlan(LogicalPlan plan) {
+    return switch (plan) {
+      case Values values -> values;
+      case Scan scan -> {
+        Expr predicate = foldPredicate(scan.predicate());
+        yield predicate instanceof Constant
+            ? createEmpty(plan)
+            : new Scan(
+                scan.tableId(),
+                scan.partitionNames(),
+                scan.columns(),
+                predicate,
+                scan.estimatedRowCount());
+      }
+      case Filter filter ->
+          switch (foldPredicate(filter.predicate())) {
+            case null -> instantiatePlan(filter.input());
+            case Constant _ -> createEmpty(plan);
+            case Expr predicate ->
+                new Filter(instantiatePlan(filter.input()), predicate, filter.estimatedRowCount());
+          };
+      case Project project ->
+          new Project(
+              instantiatePlan(project.input()),
+              project.expressions().stream().map(folder::fold).toList());
+      case Aggregate aggregate ->
+          new Aggregate(
+              instantiatePlan(aggregate.input()),
+              aggregate.groupColumns(),
+              aggregate.calls(),
+              aggregate.estimatedRowCount());
+      case Join join ->
+          new Join(
+              join.kind(),
+              instantiatePlan(join.left()),
+              instantiatePlan(join.right()),
+              join.keys(),
+              foldPredicate(join.residual()),
+              join.estimatedRowCount());
+      case Sort sort when sort.limit().equals(OptionalLong.of(0)) -> createEmpty(plan);
+      case Sort sort ->
+          new Sort(instantiatePlan(sort.input()), sort.keys(), sort.offset(), sort.limit());
+      case UnionAll union ->
+          new UnionAll(union.inputs().stream().map(this::instantiatePlan).toList());
+      case Window window ->
+          new Window(
+              instantiatePlan(window.input()),
+              window.partitionColumns(),
+              window.orderKeys(),
+              window.calls());
+    };
+  }
+
+  /** Returns null for a predicate that is always TRUE, so a constant result is never TRUE. */
+  private @Nullable Expr foldPredicate(@Nullable Expr predicate) {
+    Expr folded = predicate == null ? null : folder.fold(predicate);
+    return Expressions.TRUE.equals(folded) ? null : folded;
+  }
+
+  private static LogicalPlan createEmpty(LogicalPlan plan) {
+    return new Values(plan.types(), List.of());
+  }
+}

@@ -1,0 +1,90 @@
+package io.yardmaster.planner;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.planner.binder.RelationDependency;
+import io.yardmaster.planner.context.CatalogRelation;
+import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.expression.SlotSource;
+import io.yardmaster.planner.expression.Slots;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.planner.plan.ResultColumn;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An optimized plan with slots for its values, and the conditions under which it is valid. */
+record PlanTemplate(
+    LogicalPlan root,
+    List<ResultColumn> columns,
+    List<Slots.Slot> slots,
+    List<RelationDependency> dependencies) {
+
+  /** Returns the plan for the values that the template was made with. */
+  QueryPlan instantiate() {
+    return instantiate(slots.stream().map(Slots.Slot::plannedValue).toList());
+  }
+
+  private QueryPlan instantiate(List<Constant> slotValues) {
+    return new QueryPlan(new PlanInstantiator(slotValues).instantiatePlan(root), columns);
+  }
+
+  /** Returns the plan for another execution, or null if the template is not valid for it. */
+  @Nullable QueryPlan tryInstantiate(List<Constant> arguments, PlanningContext context) {
+    boolean hasJoinOrder = dependencies.size() > 1;
+    for (RelationDependency dependency : dependencies) {
+      if (!dependency.isUnchanged(context, hasJoinOrder)) {
+        return null;
+      }
+    }
+    List<Constant> slotValues = new ArrayList<>(slots.size());
+    for (Slots.Slot slot : slots) {
+      Constant value = slot.source().readValue(arguments, context);
+      if (!slot.accepts(value)) {
+        return null;
+      }
+      slotValues.add(value);
+    }
+    return instantiate(slotValues);
+  }
+
+  /** A plan that holds the rows of a virtual table is out of date at once. */
+  boolean isReusable() {
+    return dependencies.stream()
+        .noneMatch(dependency -> dependency.relation() instanceof CatalogRelation.VirtualTable);
+  }
+
+  /** Returns the indexes of the statement's arguments that may take other values. */
+  BitSet findVariableArguments() {
+    BitSet indexes = new BitSet();
+    for (Slots.Slot slot : slots) {
+      if (slot.source() instanceof SlotSource.Argument(int index) && !slot.pinned()) {
+        indexes.set(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** Returns the number of operators, columns and expression nodes. */
+  long countNodes() {
+    return countNodes(root);
+  }
+
+  private static long countNodes(LogicalPlan plan) {
+    Stream<Expr> expressions =
+        switch (plan) {
+          case LogicalPlan.Scan scan -> Stream.ofNullable(scan.predicate());
+          case LogicalPlan.Filter filter -> Stream.of(filter.predicate());
+          case LogicalPlan.Join join -> Stream.ofNullable(join.residual());
+          case LogicalPlan.Project project -> project.expressions().stream();
+          default -> Stream.empty();
+        };
+    return 1
+        + plan.types().size()
+        + expressions.<Expr>mapMulti(Expr::forEachNode).count()
+        + plan.getInputs().stream().mapToLong(PlanTemplate::countNodes).sum();
+  }
+}

@@ -1,0 +1,148 @@
+package io.yardmaster.planner;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.planner.binder.StatementArguments;
+import io.yardmaster.planner.binder.StatementBinder;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.expression.ConstantFolder;
+import io.yardmaster.planner.optimizer.Optimizer;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns queries into logical plans, and scalar expressions into the engine's. Thread-safe.
+ *
+ * <p>{@code parameters} are the values of the {@code ?} markers in the engine's representation. An
+ * invalid statement causes a {@link YardmasterException}.
+ */
+public final class QueryPlanner {
+  /** Longer statements, such as those with generated IN lists, rarely repeat. */
+  private static final int MAX_CACHED_TEXT_LENGTH = 32_768;
+
+  private final SqlTextParser parser;
+  private final PlanCache cache;
+  private final boolean isCacheEnabled;
+  private final Counter cacheHits;
+  private final Counter cacheMisses;
+
+  public QueryPlanner(SqlTextParser parser, Settings settings, MeterRegistry metrics) {
+    long cacheBytes = settings.get(PlannerSettings.PLAN_CACHE_BYTES);
+    this.parser = parser;
+    this.cache = new PlanCache(cacheBytes);
+    this.isCacheEnabled = cacheBytes > 0;
+    this.cacheHits = metrics.counter("yardmaster.planner.cache_hits");
+    this.cacheMisses = metrics.counter("yardmaster.planner.cache_misses");
+  }
+
+  /**
+   * Plans {@code text}. A query that differs from an earlier one only in the values of its filters
+   * is neither parsed nor optimized again.
+   */
+  public QueryPlan planQuery(
+      SqlText text, List<? extends @Nullable Object> parameters, PlanningContext context) {
+    return isCacheEnabled && text.sql().length() <= MAX_CACHED_TEXT_LENGTH
+        ? translateErrors(() -> planWithCache(text, parameters, context))
+        : planQuery(parser.parseQuery(text), parameters, context);
+  }
+
+  /** Plans a query that is part of another statement, without the cache. */
+  public QueryPlan planQuery(
+      Query query, List<? extends @Nullable Object> parameters, PlanningContext context) {
+    return translateErrors(
+        () ->
+            createTemplate(query, StatementArguments.withoutSlots(parameters), context)
+                .instantiate());
+  }
+
+  /** Returns {@code expression} over a row of {@code columns}, with its constants folded. */
+  public Expr compileExpression(
+      SqlExpression expression,
+      List<NamedColumn> columns,
+      List<? extends @Nullable Object> parameters,
+      PlanningContext context) {
+    StatementBinder binder =
+        new StatementBinder(parser, context, StatementArguments.withoutSlots(parameters));
+    return translateErrors(() -> binder.bindExpression(expression, columns));
+  }
+
+  /** Like {@link #compileExpression}, with a BOOLEAN result. */
+  public Expr compilePredicate(
+      SqlExpression predicate,
+      List<NamedColumn> columns,
+      List<? extends @Nullable Object> parameters,
+      PlanningContext context) {
+    return compileExpression(
+        new SqlExpression.Cast(predicate, "boolean", List.of()), columns, parameters, context);
+  }
+
+  /** Returns the value of an expression without columns and subqueries. */
+  public Constant evaluateConstant(
+      SqlExpression expression,
+      List<? extends @Nullable Object> parameters,
+      PlanningContext context) {
+    Expr folded = compileExpression(expression, List.of(), parameters, context);
+    return translateErrors(() -> ConstantFolder.requireConstant(folded));
+  }
+
+  private QueryPlan planWithCache(
+      SqlText text, List<? extends @Nullable Object> parameters, PlanningContext context) {
+    SqlText.Normalized normalized = text.normalize();
+    StatementArguments arguments = StatementArguments.of(normalized, parameters);
+    var key = new PlanCache.TextKey(context.getCurrentDatabase(), normalized.segments());
+    PlanTemplate cached = cache.findTemplate(key, arguments.values());
+    QueryPlan plan = cached == null ? null : cached.tryInstantiate(arguments.values(), context);
+    if (plan != null) {
+      cacheHits.increment();
+      return plan;
+    }
+    cacheMisses.increment();
+    PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
+    if (template.isReusable()) {
+      cache.putTemplate(key, arguments.values(), template);
+    }
+    return template.instantiate();
+  }
+
+  private PlanTemplate createTemplate(
+      Query query, StatementArguments arguments, PlanningContext context) {
+    StatementBinder.BoundQuery bound =
+        new StatementBinder(parser, context, arguments).bindQuery(query);
+    return new PlanTemplate(
+        Optimizer.optimizeQuery(bound.root(), bound.algebra()),
+        bound.columns(),
+        bound.slots(),
+        bound.dependencies());
+  }
+
+  private static <T> T translateErrors(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (EngineException e) {
+      boolean isEvaluationError = e.getStatus() == Status.EVALUATION_ERROR;
+      throw new YardmasterException(
+          isEvaluationError ? ErrorCode.EVALUATION_ERROR : ErrorCode.INVALID_ARGUMENT,
+          e.getMessage(),
+          e);
+    } catch (StackOverflowError _) {
+      // Each text is within its limits, but the depths of nested views add up.
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Statement is too complex: it is nested too deeply once expanded");
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.yardmaster.planner.algebra;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.plan.AggregateCall;
+import io.yardmaster.planner.plan.WindowCall;
+import io.yardmaster.protocol.DataType;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.plan.Strong;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.util.Optionality;
+
+/**
+ * Calcite operators that stand for the engine's functions. Calcite cannot evaluate them, so none of
+ * its own semantics for arithmetic, strings or dates can reach a result. It tells operators apart
+ * by name, so each name spells out all that the operator holds.
+ */
+public final class EngineOperators {
+  private EngineOperators() {}
+
+  /** Returns whether {@code call} is logic, a comparison, or a cast to a type other than STRING. */
+  public static boolean isComparisonOrConversion(RexCall call) {
+    return !(call.getOperator() instanceof ScalarOperator scalar)
+        || scalar.function.equals("in")
+        || (scalar.function.equals("cast") && !SqlTypeUtil.isCharacter(call.getType()));
+  }
+
+  /** A scalar function with a given result type. */
+  static final class ScalarOperator extends SqlFunction {
+    /** A filter over these functions lets Calcite turn an outer join into an inner one. */
+    private static final Set<String> NULL_PROPAGATING =
+        Set.of(
+            "cast",
+            "add",
+            "subtract",
+            "multiply",
+            "divide",
+            "like",
+            "regexp_like",
+            "lower",
+            "upper",
+            "substring",
+            "date",
+            "date_add",
+            "date_sub",
+            "date_trunc",
+            "datediff",
+            "year");
+
+    final String function;
+
+    ScalarOperator(String function, DataType type) {
+      super(
+          function + ":" + Types.format(type),
+          SqlKind.OTHER_FUNCTION,
+          ReturnTypes.explicit(TypeConverter.toCalcite(type)),
+          null,
+          null,
+          SqlFunctionCategory.USER_DEFINED_FUNCTION);
+      this.function = function;
+    }
+
+    @Override
+    public Supplier<Strong.Policy> getStrongPolicyInference() {
+      return () -> NULL_PROPAGATING.contains(function) ? Strong.Policy.ANY : Strong.Policy.AS_IS;
+    }
+  }
+
+  /** An aggregate with a given result type. */
+  static final class AggregateOperator extends TypedAggregate {
+    private final AggregateCall.Kind aggregateKind;
+
+    AggregateOperator(AggregateCall.Kind aggregateKind, DataType type) {
+      super(aggregateKind + ":" + Types.format(type), type);
+      this.aggregateKind = aggregateKind;
+    }
+
+    AggregateCall.Kind getAggregateKind() {
+      return aggregateKind;
+    }
+  }
+
+  /** A window function with its frame. */
+  static final class WindowOperator extends TypedAggregate {
+    final WindowCall call;
+
+    WindowOperator(WindowCall call) {
+      super(call.toString(), call.type());
+      this.call = call;
+    }
+  }
+
+  abstract static class TypedAggregate extends SqlAggFunction {
+    TypedAggregate(String name, DataType type) {
+      super(
+          name,
+          null,
+          SqlKind.OTHER_FUNCTION,
+          ReturnTypes.explicit(TypeConverter.toCalcite(type)),
+          null,
+          null,
+          SqlFunctionCategory.USER_DEFINED_FUNCTION,
+          false,
+          false,
+          Optionality.OPTIONAL);
+    }
+  }
+}

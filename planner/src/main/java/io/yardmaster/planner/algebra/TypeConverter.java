@@ -1,0 +1,68 @@
+package io.yardmaster.planner.algebra;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableBiMap;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.TypeKind;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/**
+ * Maps engine types to Calcite's and back. Every Calcite type is nullable, as in the engine, so
+ * outer joins change no type and rules insert no casts.
+ */
+public final class TypeConverter {
+  static final RelDataTypeFactory TYPE_FACTORY = new SqlTypeFactoryImpl(new WideDecimals());
+
+  private static final ImmutableBiMap<TypeKind, SqlTypeName> TYPE_NAMES =
+      ImmutableBiMap.<TypeKind, SqlTypeName>builder()
+          .put(TypeKind.BOOLEAN, SqlTypeName.BOOLEAN)
+          .put(TypeKind.TINYINT, SqlTypeName.TINYINT)
+          .put(TypeKind.SMALLINT, SqlTypeName.SMALLINT)
+          .put(TypeKind.INT, SqlTypeName.INTEGER)
+          .put(TypeKind.BIGINT, SqlTypeName.BIGINT)
+          .put(TypeKind.FLOAT, SqlTypeName.REAL)
+          .put(TypeKind.DOUBLE, SqlTypeName.DOUBLE)
+          .put(TypeKind.DECIMAL, SqlTypeName.DECIMAL)
+          .put(TypeKind.DATE, SqlTypeName.DATE)
+          .put(TypeKind.DATETIME, SqlTypeName.TIMESTAMP)
+          .put(TypeKind.STRING, SqlTypeName.VARCHAR)
+          .buildOrThrow();
+
+  private TypeConverter() {}
+
+  public static RelDataType toCalcite(DataType type) {
+    SqlTypeName name = requireNonNull(TYPE_NAMES.get(type.getKind()));
+    return TYPE_FACTORY.createTypeWithNullability(
+        Types.isDecimal(type)
+            ? TYPE_FACTORY.createSqlType(name, type.getPrecision(), type.getScale())
+            : TYPE_FACTORY.createSqlType(name),
+        true);
+  }
+
+  static DataType toEngine(RelDataType type) {
+    TypeKind kind = requireNonNull(TYPE_NAMES.inverse().get(type.getSqlTypeName()));
+    return kind == TypeKind.DECIMAL
+        ? Types.createDecimal(type.getPrecision(), type.getScale())
+        : DataType.newBuilder().setKind(kind).build();
+  }
+
+  private static final class WideDecimals extends RelDataTypeSystemImpl {
+    @Override
+    public int getMaxPrecision(SqlTypeName name) {
+      return name == SqlTypeName.DECIMAL
+          ? Types.MAX_DECIMAL_PRECISION
+          : super.getMaxPrecision(name);
+    }
+
+    @Override
+    public int getMaxScale(SqlTypeName name) {
+      return name == SqlTypeName.DECIMAL ? Types.MAX_DECIMAL_PRECISION : super.getMaxScale(name);
+    }
+  }
+}

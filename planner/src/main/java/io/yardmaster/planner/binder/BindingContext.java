@@ -1,0 +1,74 @@
+package io.yardmaster.planner.binder;
+
+import com.google.common.base.Suppliers;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.expression.FunctionResolver;
+import io.yardmaster.planner.expression.Slots;
+import io.yardmaster.sql.SqlTextParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The state that all binders of one statement share. Not thread-safe. */
+final class BindingContext {
+  private final SqlTextParser parser;
+  private final PlanningContext session;
+  private final StatementArguments arguments;
+  private final Slots slots;
+  private final FunctionResolver functions;
+  private final PlanLimits limits = new PlanLimits();
+  private final List<RelationDependency> dependencies = new ArrayList<>();
+
+  /** Lazy, because the expressions of INSERT and SET need no algebra. */
+  private final Supplier<Algebra> algebra = Suppliers.memoize(Algebra::new);
+
+  private long blockCount;
+
+  BindingContext(SqlTextParser parser, PlanningContext session, StatementArguments arguments) {
+    this.parser = parser;
+    this.session = session;
+    this.arguments = arguments;
+    this.slots = new Slots(arguments.values(), session);
+    this.functions = new FunctionResolver(slots);
+  }
+
+  SqlTextParser getParser() {
+    return parser;
+  }
+
+  StatementArguments getArguments() {
+    return arguments;
+  }
+
+  Slots getSlots() {
+    return slots;
+  }
+
+  FunctionResolver getFunctions() {
+    return functions;
+  }
+
+  PlanLimits getLimits() {
+    return limits;
+  }
+
+  Algebra getAlgebra() {
+    return algebra.get();
+  }
+
+  List<RelationDependency> getDependencies() {
+    return List.copyOf(dependencies);
+  }
+
+  long allocateBlockId() {
+    return blockCount++;
+  }
+
+  /** Looks a relation up, and records that the plan depends on the result. */
+  RelationDependency resolveRelation(String database, String name, boolean insideView) {
+    RelationDependency dependency = RelationDependency.resolve(session, database, name, insideView);
+    dependencies.add(dependency);
+    return dependency;
+  }
+}

@@ -1,0 +1,181 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.ExplicitCasts;
+import io.yardmaster.planner.expression.SlotSource;
+import io.yardmaster.planner.expression.Slots;
+import io.yardmaster.planner.expression.SortExpression;
+import io.yardmaster.planner.expression.WindowResolver;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.SortItem;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.sql.tree.WindowDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds the expressions of one clause of a query block. */
+final class ExpressionBinder {
+  private final QueryBlock block;
+  private final Clause clause;
+  private final SelectList aliases;
+  private final BindingContext context;
+
+  ExpressionBinder(QueryBlock block, Clause clause) {
+    this(block, clause, SelectList.EMPTY);
+  }
+
+  ExpressionBinder(QueryBlock block, Clause clause, SelectList aliases) {
+    this.block = block;
+    this.clause = clause;
+    this.aliases = aliases;
+    this.context = block.getContext();
+  }
+
+  /** Returns an expression over the block's current columns. It may be the untyped NULL. */
+  Expr bindExpression(SqlExpression expression) {
+    return block.resolveGroupKeys(bindPart(expression));
+  }
+
+  Expr bindTypedExpression(SqlExpression expression) {
+    return Coercions.ensureType(bindExpression(expression));
+  }
+
+  Expr bindPredicate(SqlExpression expression) {
+    return Coercions.cast(bindExpression(expression), Types.BOOLEAN);
+  }
+
+  List<Expr> bindExpressions(List<SqlExpression> expressions) {
+    return expressions.stream().map(this::bindExpression).toList();
+  }
+
+  List<SortExpression> bindSortItems(List<SortItem> items) {
+    return items.stream()
+        .map(item -> new SortExpression(bindTypedExpression(item.expression()), item))
+        .toList();
+  }
+
+  /**
+   * Binds {@code item} only once, so that all references to it share its subqueries and windows.
+   */
+  Expr bindSelectItem(SelectList.Item item) {
+    Expr value = new ExpressionBinder(block, clause).bindPart(item.expression());
+    block.setBoundValue(item.expression(), value);
+    context.getLimits().countExpression(value);
+    return block.resolveGroupKeys(value);
+  }
+
+  /** Like {@link #bindExpression}, but the result may still be a part of a group key. */
+  private Expr bindPart(SqlExpression expression) {
+    Expr boundValue = block.findBoundValue(expression);
+    if (boundValue != null) {
+      return boundValue;
+    }
+    Expr value =
+        switch (expression) {
+          case SqlExpression.Argument argument -> bindArgument(argument);
+          case SqlExpression.ColumnName(List<String> name) -> bindColumn(name);
+          case SqlExpression.Variable variable ->
+              context.getSlots().createPlaceholder(new SlotSource.VariableValue(variable));
+          case SqlExpression.Call call -> bindCall(CallRewriter.rewriteCall(call));
+          case SqlExpression.WindowCall call -> bindWindowCall(call);
+          case SqlExpression.Cast cast ->
+              ExplicitCasts.resolveCast(bindPart(cast.operand()), cast, context.getFunctions());
+          case SqlExpression.ScalarSubquery(Query query) ->
+              createSubqueryBinder().bindScalar(query);
+          case SqlExpression.Exists _, SqlExpression.AnyComparison _ ->
+              createSubqueryBinder().bindTest(expression);
+          case SqlExpression.Interval _ ->
+              throw new YardmasterException(
+                  ErrorCode.TYPE_MISMATCH,
+                  "An INTERVAL can only be added to or subtracted from a date");
+          case SqlExpression.Row _ -> throw CallRewriter.createRowWidthError(1);
+        };
+    context.getLimits().countExpression(value);
+    return value;
+  }
+
+  SubqueryBinder createSubqueryBinder() {
+    return new SubqueryBinder(block, clause, this);
+  }
+
+  private Expr bindArgument(SqlExpression.Argument argument) {
+    Scope scope = block.getScope();
+    // A token index in a view refers to the view's own text.
+    int index = scope.viewDepth() > 0 ? -1 : context.getArguments().findIndex(argument);
+    if (index < 0) {
+      return context.getArguments().getValue(argument);
+    }
+    Slots slots = context.getSlots();
+    Expr placeholder = slots.createPlaceholder(new SlotSource.Argument(index));
+    return scope.allowsSlots() && clause.allowsSlots()
+        ? placeholder
+        : slots.pinAndFold(placeholder);
+  }
+
+  /** A column of the FROM clause precedes an alias, unless grouping has made it unavailable. */
+  private Expr bindColumn(List<String> name) {
+    SelectList.Item alias = aliases.findItem(name);
+    Field field = alias != null && repeatsColumnOfSameName(alias) ? null : block.findField(name);
+    if (alias != null && (field == null || prefersAliasTo(field))) {
+      return bindSelectItem(alias);
+    }
+    if (field != null) {
+      return field.value();
+    }
+    for (QueryBlock outer = block.getScope().outerBlock();
+        outer != null;
+        outer = outer.getScope().outerBlock()) {
+      Field outerField = outer.findField(name);
+      if (outerField != null) {
+        return outer.exportToSubquery(outerField.value());
+      }
+    }
+    throw clause.createUnknownColumnError(String.join(".", name));
+  }
+
+  /** Such an item settles which table's column an otherwise ambiguous name means. */
+  private static boolean repeatsColumnOfSameName(SelectList.Item item) {
+    return item.source() != null && item.source().name().equalsIgnoreCase(item.name());
+  }
+
+  private boolean prefersAliasTo(Field field) {
+    return block.isGrouped()
+        ? !block.isAvailableAfterGrouping(field.value())
+        : clause == Clause.HAVING;
+  }
+
+  private Expr bindCall(SqlExpression.Call call) {
+    // AggregationBinder has already bound the calls that are in a legal position.
+    if (AggregationBinder.isGroupFunction(call)) {
+      throw clause.createMisplacedFunctionError("group function " + call.name());
+    }
+    if (call.distinct() || !call.orderBy().isEmpty()) {
+      throw Syntax.createUnsupportedError("DISTINCT or ORDER BY in function " + call.name());
+    }
+    List<Expr> arguments = new ArrayList<>(call.arguments().size());
+    for (SqlExpression argument : call.arguments()) {
+      arguments.add(bindPart(argument));
+    }
+    return context.getFunctions().resolveCall(call.name(), arguments);
+  }
+
+  private Expr bindWindowCall(SqlExpression.WindowCall call) {
+    if (!clause.allowsWindowFunctions()) {
+      throw clause.createMisplacedFunctionError("window function " + call.function().name());
+    }
+    ExpressionBinder operands = new ExpressionBinder(block, Clause.ARGUMENT);
+    WindowDefinition window = call.window();
+    return new WindowResolver(
+            window.partitionBy().stream().map(operands::bindTypedExpression).toList(),
+            operands.bindSortItems(window.orderBy()),
+            window.frame(),
+            context.getSlots(),
+            block::addWindow)
+        .resolveCall(call.function(), operands.bindExpressions(call.function().arguments()));
+  }
+}

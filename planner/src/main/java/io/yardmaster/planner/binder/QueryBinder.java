@@ -1,0 +1,123 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.QueryBody;
+import io.yardmaster.sql.tree.SelectItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.JoinRelType;
+
+/** Binds a query: its common table expressions, set operations and SELECTs. */
+final class QueryBinder {
+  private static final QueryBody.Select SELECT_ALL =
+      new QueryBody.Select(
+          false, List.of(new SelectItem.AllColumns(List.of())), null, null, List.of(), null);
+
+  private final BindingContext context;
+  private final Algebra algebra;
+
+  QueryBinder(BindingContext context) {
+    this.context = context;
+    this.algebra = context.getAlgebra();
+  }
+
+  /** Returns a relation with exactly one column for each field. */
+  Relation bindQuery(Query query, Scope outerScope) {
+    return context
+        .getLimits()
+        .bindNestedQuery(() -> bindBody(query, addCommonTables(outerScope, query.namedQueries())));
+  }
+
+  private static Scope addCommonTables(Scope outerScope, List<Query.NamedQuery> definitions) {
+    Scope scope = outerScope;
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Query.NamedQuery definition : definitions) {
+      if (!names.add(definition.name())) {
+        throw JoinBinder.createDuplicateAliasError(definition.name());
+      }
+      scope = scope.addCommonTable(definition);
+    }
+    return scope;
+  }
+
+  private Relation bindBody(Query query, Scope scope) {
+    Relation input =
+        switch (query.body()) {
+          case QueryBody.Select select -> new TableBinder(context, scope).bindFrom(select.from());
+          case QueryBody.SetOperation operation -> bindSetOperation(operation, scope);
+          case Query nested -> bindQuery(nested, scope);
+        };
+    return new SelectBinder(new QueryBlock(context, scope, input))
+        .bindSelect(query.body() instanceof QueryBody.Select select ? select : SELECT_ALL, query);
+  }
+
+  private Relation bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
+    List<Relation> operands =
+        operation.operands().stream().map(body -> bindQuery(new Query(body), scope)).toList();
+    List<Field> fields = findCommonFields(operands, operation.operator());
+    List<RelNode> inputs =
+        operands.stream().map(operand -> coerceColumns(operand, fields)).toList();
+    if (operation.operator() == QueryBody.SetOperator.UNION) {
+      RelNode union = algebra.unionAll(inputs);
+      return new Relation(operation.all() ? union : removeDuplicates(union), fields);
+    }
+    // Numbering the copies of a row turns the multiset operation into one on sets.
+    UnaryOperator<RelNode> distinguishCopies =
+        input ->
+            operation.all()
+                ? algebra.appendRowNumber(input, Algebra.getColumns(input), List.of())
+                : input;
+    JoinRelType type =
+        operation.operator() == QueryBody.SetOperator.INTERSECT
+            ? JoinRelType.SEMI
+            : JoinRelType.ANTI;
+    RelNode result = distinguishCopies.apply(inputs.getFirst());
+    List<Expr> conjuncts =
+        Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result));
+    for (RelNode input : inputs.subList(1, inputs.size())) {
+      context.getLimits().countJoin();
+      RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input);
+      result = algebra.join(type, result, right, conjuncts);
+    }
+    return new Relation(operation.all() ? result : removeDuplicates(result), fields);
+  }
+
+  private static List<Field> findCommonFields(
+      List<Relation> operands, QueryBody.SetOperator operator) {
+    List<Field> firstFields = operands.getFirst().fields();
+    operands.forEach(
+        operand -> operand.checkFieldCount("An operand of " + operator, firstFields.size()));
+    List<Field> fields = new ArrayList<>();
+    for (Field field : firstFields) {
+      int index = fields.size();
+      DataType type =
+          Coercions.findCommonType(
+              operands.stream()
+                  .map(operand -> operand.fields().get(index).value().type())
+                  .toList());
+      fields.add(new Field(field.name(), Field.referenceColumn(index, type)));
+    }
+    return fields;
+  }
+
+  private RelNode coerceColumns(Relation operand, List<Field> targets) {
+    List<Expr> columns = new ArrayList<>();
+    for (Expr value : operand.getValues()) {
+      DataType type = targets.get(columns.size()).value().type();
+      columns.add(Coercions.coerce(value, Coercions.ensureType(type)));
+    }
+    return algebra.project(operand.node(), columns);
+  }
+
+  private RelNode removeDuplicates(RelNode node) {
+    return algebra.aggregate(node, Algebra.getColumns(node), List.of());
+  }
+}

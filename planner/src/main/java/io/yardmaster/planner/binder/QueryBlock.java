@@ -1,0 +1,199 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.ColumnReference;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.OuterColumns;
+import io.yardmaster.planner.expression.WindowExpression;
+import io.yardmaster.planner.optimizer.Decorrelator;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.rel.RelNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One SELECT while it is being bound: the operators so far, and the names that its expressions see.
+ * Subqueries and window functions only append columns, so an expression that was bound earlier
+ * stays valid until the block is grouped.
+ *
+ * <p>After grouping, a reference to a column of the ungrouped input has a negative index. It is
+ * legal only inside an expression that equals a group key, which {@link #resolveGroupKeys} checks.
+ */
+final class QueryBlock {
+  private final BindingContext context;
+  private final Scope scope;
+  private final long id;
+  private final IdentityHashMap<SqlExpression, Expr> boundExpressions = new IdentityHashMap<>();
+  private final Map<Expr, Expr> groupKeyColumns = new HashMap<>();
+  private final Map<WindowExpression, Expr> pendingWindows = new LinkedHashMap<>();
+  private final Set<Field> referencedFields = new HashSet<>();
+  private Map<Expr, Expr> correlatedColumns = new LinkedHashMap<>();
+  private List<Field> fields;
+  private @Nullable RelNode node;
+  private boolean isGrouped;
+
+  QueryBlock(BindingContext context, Scope scope, Relation input) {
+    this(context, scope, input.fields());
+    this.node = input.node();
+  }
+
+  /** Creates the block of an expression that is not part of a query. */
+  QueryBlock(BindingContext context, Scope scope, List<Field> fields) {
+    this.context = context;
+    this.scope = scope;
+    this.id = context.allocateBlockId();
+    this.fields = fields;
+  }
+
+  BindingContext getContext() {
+    return context;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  List<Field> getFields() {
+    return fields;
+  }
+
+  RelNode getNode() {
+    RelNode complete =
+        context.getAlgebra().appendWindows(requireNode(), List.copyOf(pendingWindows.keySet()));
+    pendingWindows.clear();
+    node = complete;
+    return complete;
+  }
+
+  /** {@code newNode} must start with the columns of the current one. */
+  void setNode(RelNode newNode) {
+    node = newNode;
+  }
+
+  private RelNode requireNode() {
+    if (node == null) {
+      throw Syntax.createUnsupportedError("A subquery or window function outside a query");
+    }
+    return node;
+  }
+
+  @Nullable Field findField(List<String> name) {
+    // Outside a query there is only one table, whatever the name calls it.
+    Field field = Field.findField(fields, node == null ? List.of(name.getLast()) : name);
+    if (field != null) {
+      referencedFields.add(field);
+    }
+    return field;
+  }
+
+  /** Returns the fields that {@link #findField} has found. */
+  Set<Field> getReferencedFields() {
+    return referencedFields;
+  }
+
+  /** Returns the column of {@code window}. Windows are gathered, so that they can share a sort. */
+  Expr addWindow(WindowExpression window) {
+    int index = Algebra.getWidth(requireNode()) + pendingWindows.size();
+    PlanLimits.checkColumnCount(pendingWindows.size());
+    return pendingWindows.computeIfAbsent(
+        window, _ -> new ColumnReference(index, window.call().type()));
+  }
+
+  /** Returns the value of an aggregate call or select item that is already bound. */
+  @Nullable Expr findBoundValue(SqlExpression expression) {
+    return boundExpressions.get(expression);
+  }
+
+  void setBoundValue(SqlExpression expression, Expr value) {
+    boundExpressions.put(expression, value);
+  }
+
+  /** Continues with {@code grouped}, whose leading columns are the values of {@code keys}. */
+  void group(RelNode grouped, List<Expr> keys) {
+    node = grouped;
+    isGrouped = true;
+    fields = fields.stream().map(field -> field.mapValue(QueryBlock::markUngrouped)).toList();
+    boundExpressions.replaceAll((_, value) -> markUngrouped(value));
+    groupKeyColumns.clear();
+    List<Expr> columns = Algebra.getColumns(grouped);
+    for (int index = 0; index < keys.size(); index++) {
+      if (Expressions.hasColumns(keys.get(index))) {
+        groupKeyColumns.put(markUngrouped(keys.get(index)), columns.get(index));
+      }
+    }
+  }
+
+  boolean isGrouped() {
+    return isGrouped;
+  }
+
+  static Expr markUngrouped(Expr expression) {
+    return Expressions.mapColumns(expression, index -> ~index);
+  }
+
+  boolean isAvailableAfterGrouping(Expr expression) {
+    return !Expressions.containsNode(substituteGroupKeys(expression), QueryBlock::isUngrouped);
+  }
+
+  /** Returns {@code expression} in terms of the current columns. */
+  Expr resolveGroupKeys(Expr expression) {
+    Expr resolved = substituteGroupKeys(expression);
+    resolved.forEachNode(
+        part -> {
+          if (isUngrouped(part)) {
+            throw createUngroupedColumnError(part);
+          }
+        });
+    return resolved;
+  }
+
+  private Expr substituteGroupKeys(Expr expression) {
+    return groupKeyColumns.isEmpty()
+        ? expression
+        : Expressions.substitute(expression, groupKeyColumns);
+  }
+
+  private static boolean isUngrouped(Expr expression) {
+    return expression instanceof ColumnReference column && column.index() < 0;
+  }
+
+  private YardmasterException createUngroupedColumnError(Expr column) {
+    String name =
+        fields.stream()
+            .filter(field -> field.value().equals(column))
+            .map(field -> "Column '" + field.name() + "'")
+            .findFirst()
+            .orElse("An expression");
+    return new YardmasterException(
+        ErrorCode.INVALID_GROUPING,
+        name + " is neither aggregated nor in the GROUP BY or SELECT DISTINCT list");
+  }
+
+  /** Returns {@code value} as a subquery of this block must refer to it. */
+  Expr exportToSubquery(Expr value) {
+    return resolveGroupKeys(value)
+        .replaceColumns(
+            column -> {
+              Expr placeholder = OuterColumns.createPlaceholder(id, column);
+              correlatedColumns.put(placeholder, column);
+              return placeholder;
+            });
+  }
+
+  /** Returns the decorrelator for the subquery that was bound last. */
+  Decorrelator createDecorrelator() {
+    Map<Expr, Expr> columns = correlatedColumns;
+    correlatedColumns = new LinkedHashMap<>();
+    return new Decorrelator(context.getAlgebra(), getNode(), columns);
+  }
+}

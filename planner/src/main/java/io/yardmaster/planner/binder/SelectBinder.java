@@ -1,0 +1,146 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.OuterColumns;
+import io.yardmaster.planner.expression.SortExpression;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.QueryBody;
+import io.yardmaster.sql.tree.SortItem;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.apache.calcite.rel.RelNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the clauses of one SELECT that follow FROM, in their logical order. */
+final class SelectBinder {
+  private final QueryBlock block;
+  private final Algebra algebra;
+
+  SelectBinder(QueryBlock block) {
+    this.block = block;
+    this.algebra = block.getContext().getAlgebra();
+  }
+
+  /**
+   * Returns a relation with exactly one column for each field. {@code query} sorts and limits it.
+   */
+  Relation bindSelect(QueryBody.Select select, Query query) {
+    SelectList selectList = SelectList.expand(select.items(), block);
+    bindFilter(select.where(), new ExpressionBinder(block, Clause.WHERE));
+
+    List<SqlExpression> laterExpressions = new ArrayList<>();
+    selectList.items().forEach(item -> laterExpressions.add(item.expression()));
+    query.orderBy().forEach(item -> laterExpressions.add(item.expression()));
+    Optional.ofNullable(select.having()).ifPresent(laterExpressions::add);
+    new AggregationBinder(block, selectList)
+        .bindAggregation(select.groupingSets(), laterExpressions);
+    bindFilter(select.having(), new ExpressionBinder(block, Clause.HAVING, selectList));
+
+    ExpressionBinder binder = new ExpressionBinder(block, Clause.SELECT);
+    List<Expr> values = selectList.items().stream().map(binder::bindSelectItem).toList();
+    PlanLimits.checkColumnCount(query.orderBy().size());
+    List<SortExpression> sortKeys =
+        query.orderBy().stream().map(item -> bindSortKey(item, selectList)).toList();
+    if (select.distinct()) {
+      List<Expr> keys = values.stream().map(Coercions::ensureType).distinct().toList();
+      block.group(algebra.aggregate(block.getNode(), keys, List.of()), keys);
+      values = values.stream().map(this::regroup).toList();
+      sortKeys = sortKeys.stream().map(key -> key.mapExpression(this::regroup)).toList();
+    }
+    RelNode sorted =
+        algebra.sort(
+            block.getNode(),
+            sortKeys,
+            bindRowCount(query.offset(), "OFFSET").orElse(0),
+            bindRowCount(query.limit(), "LIMIT"));
+    return createResult(sorted, values, selectList);
+  }
+
+  /** Removes the rows of the block for which {@code predicate} is not TRUE. */
+  void bindFilter(@Nullable SqlExpression predicate, ExpressionBinder binder) {
+    if (predicate == null) {
+      return;
+    }
+    Map<Boolean, List<SqlExpression>> conjunctsBySubquery =
+        SyntaxTrees.splitConjuncts(predicate).stream()
+            .collect(Collectors.partitioningBy(SyntaxTrees::containsSubquery));
+    // Plain conjuncts go below the subqueries, whose domains they shrink. Correlated ones go on
+    // top,
+    // from where the enclosing query can pull them up.
+    List<Expr> lower = new ArrayList<>();
+    List<Expr> upper = new ArrayList<>();
+    for (SqlExpression conjunct : conjunctsBySubquery.getOrDefault(false, List.of())) {
+      Expr bound = binder.bindPredicate(conjunct);
+      (Expressions.containsNode(bound, OuterColumns::isOuterColumn) ? upper : lower).add(bound);
+    }
+    block.setNode(algebra.filter(block.getNode(), lower));
+    for (SqlExpression conjunct : conjunctsBySubquery.getOrDefault(true, List.of())) {
+      if (!binder.createSubqueryBinder().tryFilterByJoin(conjunct)) {
+        upper.add(binder.bindPredicate(conjunct));
+      }
+    }
+    block.setNode(algebra.filter(block.getNode(), upper));
+  }
+
+  /** A key that is only a name or a position means a result column first. */
+  private SortExpression bindSortKey(SortItem key, SelectList selectList) {
+    ExpressionBinder binder = new ExpressionBinder(block, Clause.ORDER_BY, selectList);
+    SelectList.Item item =
+        key.expression() instanceof SqlExpression.ColumnName(List<String> name)
+            ? selectList.findItem(name)
+            : selectList.findItemByPosition(key.expression(), Clause.ORDER_BY);
+    Expr value =
+        item == null ? binder.bindExpression(key.expression()) : binder.bindSelectItem(item);
+    return new SortExpression(Coercions.ensureType(value), key);
+  }
+
+  private Expr regroup(Expr value) {
+    return block.resolveGroupKeys(QueryBlock.markUngrouped(value));
+  }
+
+  private OptionalLong bindRowCount(@Nullable SqlExpression count, String keyword) {
+    if (count == null) {
+      return OptionalLong.empty();
+    }
+    Expr bound = new ExpressionBinder(block, Clause.ORDER_BY).bindExpression(count);
+    // A statement is prepared with NULL for each parameter.
+    if (bound.equals(Expressions.UNTYPED_NULL)) {
+      return OptionalLong.of(0);
+    }
+    Expr number = bound.castTo(Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0));
+    Object value = block.getContext().getSlots().evaluateConstant(number, keyword).value();
+    if (!(value instanceof BigDecimal decimal) || decimal.signum() < 0) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT, keyword + " must be an integer that is not negative");
+    }
+    return OptionalLong.of(decimal.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue());
+  }
+
+  private Relation createResult(RelNode input, List<Expr> values, SelectList selectList) {
+    RelNode node = algebra.project(input, values.stream().map(Coercions::ensureType).toList());
+    List<Field> fields = new ArrayList<>();
+    for (SelectList.Item item : selectList.items()) {
+      Expr value = values.get(fields.size());
+      fields.add(
+          new Field(
+              List.of(),
+              item.name(),
+              Field.referenceColumn(fields.size(), value.type()),
+              item.source() == null ? null : item.source().origin(),
+              Field.Visibility.VISIBLE));
+    }
+    return new Relation(node, fields);
+  }
+}

@@ -1,0 +1,100 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.sql.tree.SelectItem;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result columns of a SELECT, to which later clauses can refer by alias or position. */
+record SelectList(List<SelectList.Item> items) {
+  static final SelectList EMPTY = new SelectList(List.of());
+
+  /** MySQL's limit for a name that is derived from an expression. */
+  private static final int MAX_DERIVED_NAME_LENGTH = 255;
+
+  /** {@code source} is the field that the item repeats, if it is a plain column. */
+  record Item(String name, SqlExpression expression, @Nullable Field source) {}
+
+  /** Expands {@code *} to the fields of {@code block}, which must not be grouped yet. */
+  static SelectList expand(List<SelectItem> selectItems, QueryBlock block) {
+    List<Item> items = new ArrayList<>();
+    for (SelectItem selectItem : selectItems) {
+      switch (selectItem) {
+        case SelectItem.AllColumns(List<String> qualifier) ->
+            items.addAll(expandStar(qualifier, block));
+        case SelectItem.SingleColumn column -> {
+          Field source =
+              column.expression() instanceof SqlExpression.ColumnName(List<String> name)
+                  ? block.findField(name)
+                  : null;
+          items.add(new Item(getName(column), column.expression(), source));
+        }
+      }
+      PlanLimits.checkColumnCount(items.size());
+    }
+    return new SelectList(items);
+  }
+
+  private static List<Item> expandStar(List<String> qualifier, QueryBlock block) {
+    List<Item> items = new ArrayList<>();
+    for (Field field : block.getFields()) {
+      if (field.matchesQualifier(qualifier) && field.visibility() != Field.Visibility.NOT_IN_STAR) {
+        // The name may be ambiguous, so it is bound here and never looked up.
+        SqlExpression name = new SqlExpression.ColumnName(List.of(field.name()));
+        block.setBoundValue(name, field.value());
+        items.add(new Item(field.name(), name, field));
+      }
+    }
+    if (items.isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.TABLE_NOT_FOUND,
+          qualifier.isEmpty()
+              ? "SELECT * needs a FROM clause"
+              : "Unknown table '%s'".formatted(String.join(".", qualifier)));
+    }
+    return items;
+  }
+
+  private static String getName(SelectItem.SingleColumn column) {
+    if (column.alias() != null) {
+      return column.alias();
+    }
+    String name =
+        switch (column.expression()) {
+          case SqlExpression.ColumnName(List<String> parts) -> parts.getLast();
+          case SqlExpression.Constant(String text, _) -> text;
+          default -> column.sourceText();
+        };
+    return name.substring(0, Math.min(name.length(), MAX_DERIVED_NAME_LENGTH));
+  }
+
+  @Nullable Item findItem(List<String> name) {
+    Item match = null;
+    for (Item item : name.size() == 1 ? items : List.<Item>of()) {
+      if (!item.name().equalsIgnoreCase(name.getFirst())) {
+        continue;
+      }
+      if (match != null && (item.source() == null || !item.source().equals(match.source()))) {
+        throw Field.createAmbiguityError(item.name());
+      }
+      match = item;
+    }
+    return match;
+  }
+
+  /**
+   * Returns the item that {@code expression} names by its position, if it is an integer literal.
+   */
+  @Nullable Item findItemByPosition(SqlExpression expression, Clause clause) {
+    if (!(expression instanceof SqlExpression.Constant(Long position, _))) {
+      return null;
+    }
+    if (position < 1 || position > items.size()) {
+      throw clause.createUnknownColumnError(position.toString());
+    }
+    return items.get(position.intValue() - 1);
+  }
+}

@@ -1,0 +1,145 @@
+package io.yardmaster.planner.binder;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr.ColumnReference;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.planner.context.CatalogRelation;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.tree.TableReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the tables, views and derived tables of a FROM clause. */
+final class TableBinder {
+  /** The name that Doris gives its own catalog in three-part table names. */
+  private static final String CATALOG_NAME = "internal";
+
+  private final BindingContext context;
+  private final Scope scope;
+
+  TableBinder(BindingContext context, Scope scope) {
+    this.context = context;
+    this.scope = scope;
+  }
+
+  Relation bindFrom(@Nullable TableReference from) {
+    return switch (from) {
+      case null ->
+          read(
+              new LogicalPlan.Values(List.of(Types.BOOLEAN), List.of(List.of(Expressions.TRUE))),
+              List.of());
+      case TableReference.NamedTable table -> {
+        Relation relation = bindNamedTable(table);
+        yield table.alias() == null ? relation : relation.rename(List.of(table.alias()), List.of());
+      }
+      case TableReference.DerivedTable table ->
+          new QueryBinder(context)
+              .bindQuery(table.query(), scope)
+              .rename(
+                  table.alias() == null ? List.of() : List.of(table.alias()), table.columnNames());
+      case TableReference.Join join -> {
+        context.getLimits().countJoin();
+        yield new JoinBinder(context, scope, join, bindFrom(join.left()), bindFrom(join.right()))
+            .bindJoin();
+      }
+    };
+  }
+
+  private Relation bindNamedTable(TableReference.NamedTable table) {
+    String name = table.name().getLast();
+    Scope.CommonTable commonTable = table.name().size() == 1 ? scope.findCommonTable(name) : null;
+    if (commonTable != null) {
+      checkNoPartitions(table);
+      return new QueryBinder(context)
+          .bindQuery(commonTable.definition().query(), commonTable.scope())
+          .rename(List.of(name), commonTable.definition().columnNames());
+    }
+    String database = getDatabase(table.name());
+    RelationDependency dependency = context.resolveRelation(database, name, scope.viewDepth() > 0);
+    if (!(dependency.relation() instanceof CatalogRelation.StoredTable)) {
+      checkNoPartitions(table);
+    }
+    List<String> qualifier = List.of(database, name);
+    return switch (dependency.relation()) {
+      case CatalogRelation.StoredTable(Table stored) ->
+          bindStoredTable(stored, table.partitionNames(), dependency);
+      case CatalogRelation.VirtualTable virtual ->
+          bindVirtualTable(virtual).rename(qualifier, List.of());
+      case CatalogRelation.View(ViewDefinition view) ->
+          new QueryBinder(context)
+              .bindQuery(
+                  context.getParser().parseQuery(SqlText.tokenize(view.getQueryText())),
+                  scope.enterView(view.getDefaultDatabase()))
+              .rename(qualifier, view.getColumnNamesList());
+    };
+  }
+
+  private String getDatabase(List<String> name) {
+    if (name.size() > 3 || (name.size() == 3 && !name.getFirst().equalsIgnoreCase(CATALOG_NAME))) {
+      throw new YardmasterException(
+          ErrorCode.TABLE_NOT_FOUND, "Table '%s' doesn't exist".formatted(String.join(".", name)));
+    }
+    String database = name.size() > 1 ? name.get(name.size() - 2) : scope.database();
+    if (database == null) {
+      throw new YardmasterException(ErrorCode.NO_DATABASE_SELECTED, "No database selected");
+    }
+    return database;
+  }
+
+  private static void checkNoPartitions(TableReference.NamedTable table) {
+    if (!table.partitionNames().isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.PARTITION_NOT_FOUND,
+          "'%s' is not a stored table and has no partitions".formatted(table.name().getLast()));
+    }
+  }
+
+  private Relation bindStoredTable(
+      Table table, List<String> partitionNames, RelationDependency source) {
+    List<Field> fields = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
+    for (ColumnDefinition definition : table.definition().getColumnsList()) {
+      fields.add(
+          new Field(
+              List.of(source.database(), source.name()),
+              definition.getName(),
+              new ColumnReference(columns.size(), definition.getColumn().getType()),
+              new ResultColumn.Origin(source.database(), source.name(), definition),
+              definition.getHidden() ? Field.Visibility.NOT_IN_STAR : Field.Visibility.VISIBLE));
+      columns.add(definition.getColumn());
+    }
+    return read(
+        new LogicalPlan.Scan(table.id(), partitionNames, columns, null, (double) source.rowCount()),
+        fields);
+  }
+
+  private Relation bindVirtualTable(CatalogRelation.VirtualTable table) {
+    List<DataType> types = table.columns().stream().map(NamedColumn::type).toList();
+    List<List<Constant>> rows = new ArrayList<>();
+    for (List<@Nullable Object> row : table.rows().get()) {
+      rows.add(
+          IntStream.range(0, types.size())
+              .mapToObj(index -> new Constant(types.get(index), row.get(index)))
+              .toList());
+    }
+    return read(new LogicalPlan.Values(types, rows), Field.createFields(table.columns()));
+  }
+
+  private Relation read(LogicalPlan source, List<Field> fields) {
+    context.getLimits().countSource();
+    return new Relation(context.getAlgebra().read(source), fields);
+  }
+}

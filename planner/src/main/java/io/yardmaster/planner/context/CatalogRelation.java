@@ -1,0 +1,24 @@
+package io.yardmaster.planner.context;
+
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ViewDefinition;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a name in a FROM clause denotes. */
+public sealed interface CatalogRelation {
+  /** A table on the storage nodes. */
+  record StoredTable(Table table) implements CatalogRelation {}
+
+  /** A view, which the planner expands. */
+  record View(ViewDefinition definition) implements CatalogRelation {}
+
+  /**
+   * A table that the coordinator computes. Plans that read one are not cached.
+   *
+   * @param rows supplies values in the engine's representation, such as Long for every integer
+   */
+  record VirtualTable(List<NamedColumn> columns, Supplier<List<List<@Nullable Object>>> rows)
+      implements CatalogRelation {}
+}

@@ -1,0 +1,198 @@
+package io.yardmaster.planner.expression;
+
+import static io.yardmaster.planner.expression.Expressions.createCall;
+import static io.yardmaster.planner.expression.Expressions.createConstant;
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.plan.AggregateCall.Kind;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Reduces one call of a SQL aggregate to an expression over aggregates that the executor
+ * implements, preferring those that storage nodes can compute.
+ */
+public final class AggregateResolver {
+  /** Up to this precision, sums of squares times the row count stay within 38 digits. */
+  private static final int MAX_PRECISION_FOR_EXACT_VARIANCE = 10;
+
+  private static final Map<String, Function<AggregateResolver, Expr>> RULES = createRules();
+
+  private final SqlExpression.Call call;
+  private final List<Expr> arguments;
+  private final List<SortExpression> orderBy;
+  private final Slots slots;
+  private final FunctionResolver functions;
+  private final Function<AggregateExpression, Expr> columnFactory;
+
+  /** {@code columnFactory} returns a reference to the column that computes a given aggregate. */
+  public AggregateResolver(
+      SqlExpression.Call call,
+      List<Expr> arguments,
+      List<SortExpression> orderBy,
+      Slots slots,
+      Function<AggregateExpression, Expr> columnFactory) {
+    this.call = call;
+    this.arguments = arguments.stream().map(Coercions::ensureType).toList();
+    this.orderBy = orderBy;
+    this.slots = slots;
+    this.functions = new FunctionResolver(slots);
+    this.columnFactory = columnFactory;
+  }
+
+  private static Map<String, Function<AggregateResolver, Expr>> createRules() {
+    Map<String, Function<AggregateResolver, Expr>> rules = new HashMap<>();
+    BiConsumer<List<String>, Function<AggregateResolver, Expr>> addRule =
+        (names, rule) -> names.forEach(name -> rules.put(name, rule));
+    addRule.accept(List.of("count"), AggregateResolver::resolveCount);
+    addRule.accept(List.of("count_if"), AggregateResolver::resolveConditionalCount);
+    addRule.accept(
+        List.of("approx_count_distinct", "ndv"), AggregateResolver::resolveDistinctCount);
+    addRule.accept(List.of("sum"), self -> self.addAggregate(Kind.SUM, self.getNumber()));
+    addRule.accept(List.of("avg"), AggregateResolver::resolveAverage);
+    addRule.accept(List.of("min", "any_value"), self -> self.resolveDirectly(Kind.MIN, 1));
+    addRule.accept(List.of("max"), self -> self.resolveDirectly(Kind.MAX, 1));
+    addRule.accept(List.of("min_by"), self -> self.resolveDirectly(Kind.MIN_BY, 2));
+    addRule.accept(List.of("max_by"), self -> self.resolveDirectly(Kind.MAX_BY, 2));
+    addRule.accept(List.of("variance", "var_pop", "variance_pop"), self -> self.resolveVariance(0));
+    addRule.accept(List.of("var_samp", "variance_samp"), self -> self.resolveVariance(1));
+    addRule.accept(
+        List.of("std", "stddev", "stddev_pop"),
+        self -> createCall("sqrt", self.resolveVariance(0)));
+    addRule.accept(List.of("stddev_samp"), self -> createCall("sqrt", self.resolveVariance(1)));
+    addRule.accept(List.of("group_concat"), AggregateResolver::resolveGroupConcat);
+    addRule.accept(
+        List.of("percentile", "percentile_approx"), AggregateResolver::resolvePercentile);
+    addRule.accept(List.of("median"), self -> self.addPercentile(self.getNumber(), 0.5));
+    return Map.copyOf(rules);
+  }
+
+  public static boolean isAggregate(String name) {
+    return RULES.containsKey(name);
+  }
+
+  public Expr resolveCall() {
+    if (!orderBy.isEmpty() && !call.name().equals("group_concat")) {
+      throw Syntax.createUnsupportedError("ORDER BY in " + call.name());
+    }
+    return requireNonNull(RULES.get(call.name())).apply(this);
+  }
+
+  private Expr resolveCount() {
+    checkArgumentCount(0, call.distinct() ? Integer.MAX_VALUE : 1);
+    return addAggregate(Kind.COUNT, arguments.toArray(Expr[]::new));
+  }
+
+  private Expr resolveConditionalCount() {
+    Expr condition = getOnlyArgument().castTo(Types.BOOLEAN);
+    return addAggregate(Kind.COUNT, createCall("nullif", condition, Expressions.FALSE));
+  }
+
+  /** The count is exact: the nodes have no sketches. */
+  private Expr resolveDistinctCount() {
+    return columnFactory.apply(
+        new AggregateExpression(Kind.COUNT, List.of(getOnlyArgument()), true, List.of()));
+  }
+
+  private Expr resolveDirectly(Kind kind, int argumentCount) {
+    checkArgumentCount(argumentCount, argumentCount);
+    return columnFactory.apply(new AggregateExpression(kind, arguments, false, List.of()));
+  }
+
+  /** The sum of BIGINTs, such as timestamps, can overflow although their average cannot. */
+  private Expr resolveAverage() {
+    Expr value = getNumber();
+    boolean isBigint = value.type().equals(Types.BIGINT);
+    Expr sum =
+        isBigint
+            ? addAggregate(Kind.SUM, value.castTo(Coercions.toDecimal(Types.BIGINT)))
+                .castTo(Types.DOUBLE)
+            : addAggregate(Kind.SUM, value);
+    return functions.resolveCall("/", sum, addAggregate(Kind.COUNT, value));
+  }
+
+  /**
+   * Nodes can only add up values and their squares. That is exact in decimal arithmetic, but loses
+   * all digits in floating point when the mean is large, so other types are left to the
+   * coordinator.
+   */
+  private Expr resolveVariance(long lostDegreesOfFreedom) {
+    Expr value = getNumber();
+    Expr count = addAggregate(Kind.COUNT, value);
+    DataType decimalType = Coercions.toDecimal(value.type());
+    Expr squaredDeviations;
+    if (call.distinct() || decimalType.getPrecision() > MAX_PRECISION_FOR_EXACT_VARIANCE) {
+      squaredDeviations = addAggregate(Kind.SQUARED_DEVIATIONS, value.castTo(Types.DOUBLE));
+    } else {
+      Expr decimal = value.castTo(decimalType);
+      Expr sum = addAggregate(Kind.SUM, decimal);
+      Expr sumOfSquares = addAggregate(Kind.SUM, createCall("multiply", decimal, decimal));
+      Expr decimalCount = count.castTo(Coercions.toDecimal(count.type()));
+      Expr scaledDeviations =
+          createCall(
+              "subtract",
+              createCall("multiply", decimalCount, sumOfSquares),
+              createCall("multiply", sum, sum));
+      squaredDeviations = functions.resolveCall("/", scaledDeviations.castTo(Types.DOUBLE), count);
+    }
+    return functions.resolveCall(
+        "/",
+        squaredDeviations,
+        createCall("subtract", count, createConstant(lostDegreesOfFreedom)));
+  }
+
+  private Expr resolveGroupConcat() {
+    checkArgumentCount(1, 2);
+    Expr separator = arguments.size() == 2 ? arguments.getLast() : createConstant(",");
+    return addAggregate(
+        Kind.GROUP_CONCAT,
+        arguments.getFirst().castTo(Types.STRING),
+        slots.evaluateConstant(separator.castTo(Types.STRING), "The separator of group_concat"));
+  }
+
+  /** The result is exact, so the compression argument of percentile_approx has no effect. */
+  private Expr resolvePercentile() {
+    checkArgumentCount(2, call.name().equals("percentile_approx") ? 3 : 2);
+    String description = "The fraction of " + call.name();
+    Object value =
+        slots.evaluateConstant(arguments.get(1).castTo(Types.DOUBLE), description).value();
+    if (!(value instanceof Double fraction && fraction >= 0 && fraction <= 1)) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT, "%s is %s, expected 0 to 1".formatted(description, value));
+    }
+    return addPercentile(arguments.getFirst(), fraction);
+  }
+
+  private Expr addPercentile(Expr value, double fraction) {
+    return addAggregate(Kind.PERCENTILE, value.castTo(Types.DOUBLE), createConstant(fraction));
+  }
+
+  private Expr addAggregate(Kind kind, Expr... operands) {
+    return columnFactory.apply(
+        new AggregateExpression(kind, List.of(operands), call.distinct(), orderBy));
+  }
+
+  private Expr getNumber() {
+    Expr value = getOnlyArgument();
+    return Coercions.isExact(value.type()) ? value : value.castTo(Types.DOUBLE);
+  }
+
+  private Expr getOnlyArgument() {
+    checkArgumentCount(1, 1);
+    return arguments.getFirst();
+  }
+
+  private void checkArgumentCount(int minCount, int maxCount) {
+    FunctionResolver.checkArgumentCount(call.name(), arguments, minCount, maxCount);
+  }
+}

@@ -1,0 +1,166 @@
+package io.yardmaster.planner.expression;
+
+import static io.yardmaster.planner.expression.Expressions.createConstant;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** MySQL's implicit conversions. The engine has none, so the planner spells each one out. */
+public final class Coercions {
+  /** The type of the literal NULL, which converts to every other. It never reaches a plan. */
+  public static final DataType UNKNOWN = DataType.getDefaultInstance();
+
+  /** A cast of a constant that fails, instead of giving NULL. {@link ConstantFolder} removes it. */
+  static final String CHECKED_CAST = "$checked_cast";
+
+  /** Holds every BIGINT, which a DOUBLE does not, with room for a fraction. */
+  private static final DataType WIDE_DECIMAL = Types.createDecimal(38, 16);
+
+  private Coercions() {}
+
+  /** Converts {@code value}. An invalid value gives NULL. */
+  public static Expr cast(Expr value, DataType type) {
+    return value.type().equals(UNKNOWN) ? new Constant(type, null) : value.castTo(type);
+  }
+
+  /**
+   * Like {@link #cast}, but a constant that is no date, or a number that overflows, is an error.
+   */
+  public static Expr coerce(Expr value, DataType type) {
+    DataType source = value.type();
+    if (source.equals(type) || source.equals(UNKNOWN)) {
+      return cast(value, type);
+    }
+    if (Types.isTemporal(type) && !Types.isTemporal(source) && Expressions.isConstant(value)) {
+      return new Expr.Call(CHECKED_CAST, type, List.of(value));
+    }
+    if (Types.isDecimal(type)
+        && isExact(source)
+        && getIntegerDigits(source) > getIntegerDigits(type)) {
+      Expr zero = createConstant(BigDecimal.ZERO);
+      return new Expr.Call("add", type, List.of(value.castTo(toDecimal(source)), zero));
+    }
+    return value.castTo(type);
+  }
+
+  public static List<Expr> coerceAll(List<Expr> values, DataType type) {
+    return values.stream().map(value -> coerce(value, type)).toList();
+  }
+
+  /** Gives the literal NULL a type where the context has none. */
+  public static Expr ensureType(Expr value) {
+    return cast(value, ensureType(value.type()));
+  }
+
+  public static DataType ensureType(DataType type) {
+    return type.equals(UNKNOWN) ? Types.STRING : type;
+  }
+
+  /** Returns the type of a CASE or UNION over values of {@code types}; UNKNOWN if all are. */
+  public static DataType findCommonType(List<DataType> types) {
+    return types.stream().reduce(UNKNOWN, Coercions::findCommonType);
+  }
+
+  private static DataType findCommonType(DataType left, DataType right) {
+    if (left.equals(right) || right.equals(UNKNOWN)) {
+      return left;
+    }
+    if (left.equals(UNKNOWN)) {
+      return right;
+    }
+    if (Types.isTemporal(left) && Types.isTemporal(right)) {
+      return Types.DATETIME;
+    }
+    if (!isNumeric(left) || !isNumeric(right)) {
+      return Types.STRING;
+    }
+    if (!isExact(left) || !isExact(right)) {
+      return Types.DOUBLE;
+    }
+    if (isIntegral(left) && isIntegral(right)) {
+      return getIntegerDigits(left) > getIntegerDigits(right) ? left : right;
+    }
+    return createDecimal(
+        Math.max(getIntegerDigits(left), getIntegerDigits(right)),
+        Math.max(left.getScale(), right.getScale()));
+  }
+
+  /** Converts {@code values} to the type in which MySQL compares them. */
+  public static List<Expr> coerceForComparison(List<Expr> values) {
+    return coerceAll(values, findComparisonType(values));
+  }
+
+  private static DataType findComparisonType(List<Expr> values) {
+    List<DataType> types = Expr.getTypes(values);
+    DataType commonType = ensureType(findCommonType(types));
+    if (!Types.isString(commonType)) {
+      return commonType;
+    }
+    if (types.stream().anyMatch(Types::isTemporal)) {
+      return Types.DATETIME;
+    }
+    DataType numberType = findCommonType(types.stream().filter(Coercions::isNumeric).toList());
+    if (numberType.equals(UNKNOWN)) {
+      return Types.STRING;
+    }
+    // As DOUBLEs, id = '9007199254740993' would also match its neighbours.
+    boolean hasOnlyConstantStrings =
+        values.stream()
+            .allMatch(value -> !Types.isString(value.type()) || Expressions.isConstant(value));
+    if (!isExact(numberType) || !hasOnlyConstantStrings) {
+      return Types.DOUBLE;
+    }
+    int integerDigits = Math.max(getIntegerDigits(numberType), getIntegerDigits(WIDE_DECIMAL));
+    return createDecimal(
+        integerDigits,
+        Math.max(numberType.getScale(), Types.MAX_DECIMAL_PRECISION - integerDigits));
+  }
+
+  /** Converts {@code value} to a DATE if it is one or is spelled like one, else to a DATETIME. */
+  static Expr castToTemporal(Expr value) {
+    return Types.isTemporal(value.type())
+        ? value
+        : cast(
+            value,
+            Slots.getShape(value).equals(ValueShape.DATE_TEXT) ? Types.DATE : Types.DATETIME);
+  }
+
+  /** Returns the DECIMAL that stands for {@code type} in decimal arithmetic. */
+  static DataType toDecimal(DataType type) {
+    if (Types.isTemporal(type)) {
+      return toDecimal(Types.BIGINT);
+    }
+    return isExact(type) ? createDecimal(getIntegerDigits(type), type.getScale()) : WIDE_DECIMAL;
+  }
+
+  static DataType createDecimal(int integerDigits, int scale) {
+    return Types.createDecimal(Math.min(integerDigits + scale, Types.MAX_DECIMAL_PRECISION), scale);
+  }
+
+  static int getIntegerDigits(DataType exactType) {
+    return switch (exactType.getKind()) {
+      case BOOLEAN -> 1;
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INT -> 10;
+      case BIGINT -> 19;
+      default -> exactType.getPrecision() - exactType.getScale();
+    };
+  }
+
+  static boolean isIntegral(DataType type) {
+    return Types.isInteger(type) || type.equals(Types.BOOLEAN);
+  }
+
+  static boolean isExact(DataType type) {
+    return isIntegral(type) || Types.isDecimal(type);
+  }
+
+  static boolean isNumeric(DataType type) {
+    return isExact(type) || Types.isFloatingPoint(type);
+  }
+}

@@ -1,0 +1,108 @@
+package io.yardmaster.planner.expression;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.engine.type.Casts;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Replaces slots with their values and evaluates what is then constant. It evaluates with the
+ * engine, so a folded expression has the value that a storage node would compute. This runs for
+ * every execution of a cached plan.
+ */
+public final class ConstantFolder {
+  private final IntFunction<Constant> slotValues;
+
+  public ConstantFolder(IntFunction<Constant> slotValues) {
+    this.slotValues = slotValues;
+  }
+
+  public Expr fold(Expr expression) {
+    if (!(expression instanceof Expr.Call original)) {
+      return expression;
+    }
+    if (Slots.isPlaceholder(original)) {
+      return slotValues.apply(Slots.getIndex(original));
+    }
+    Expr.Call call = Expressions.mapArguments(original, this::fold);
+    return switch (call.function()) {
+      case Coercions.CHECKED_CAST -> castChecked(call.arguments().getFirst(), call.type());
+      case "and" ->
+          call.arguments().contains(Expressions.FALSE)
+              ? Expressions.FALSE
+              : Expressions.createConjunction(removeAll(call.arguments(), Expressions.TRUE));
+      case "or" ->
+          call.arguments().contains(Expressions.TRUE)
+              ? Expressions.TRUE
+              : Expressions.createDisjunction(removeAll(call.arguments(), Expressions.FALSE));
+      default ->
+          hasOnlyConstantArguments(call) ? evaluate(call) : ComparisonSimplifier.simplify(call);
+    };
+  }
+
+  /**
+   * Returns the value of a folded expression without columns, or throws the error that kept it a
+   * call.
+   */
+  public static Constant requireConstant(Expr folded) {
+    return folded instanceof Constant constant
+        ? constant
+        : BuiltInFunctions.COMPILER.evaluateConstant(folded);
+  }
+
+  private static List<Expr> removeAll(List<Expr> operands, Constant identity) {
+    List<Expr> remaining = new ArrayList<>(operands);
+    remaining.removeIf(identity::equals);
+    return remaining;
+  }
+
+  private static boolean hasOnlyConstantArguments(Expr.Call call) {
+    for (Expr argument : call.arguments()) {
+      if (!(argument instanceof Constant)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Expr evaluate(Expr.Call call) {
+    if (call.function().equals("cast")) {
+      return castConstant((Constant) call.arguments().getFirst(), call.type());
+    }
+    try {
+      return BuiltInFunctions.COMPILER.evaluateConstant(call);
+    } catch (EngineException e) {
+      if (e.getStatus() != Status.EVALUATION_ERROR) {
+        throw e;
+      }
+      return call; // It fails the query only if a row reaches it.
+    }
+  }
+
+  private static Expr castChecked(Expr operand, DataType type) {
+    if (!(operand instanceof Constant constant)) {
+      return operand.castTo(type);
+    }
+    Constant result = castConstant(constant, type);
+    if (result.value() == null && constant.value() != null) {
+      throw new YardmasterException(
+          ErrorCode.TYPE_MISMATCH,
+          "Incorrect %s value: '%.100s'".formatted(Types.format(type), constant.value()));
+    }
+    return result;
+  }
+
+  static Constant castConstant(Constant constant, DataType type) {
+    Object value = constant.value();
+    return new Constant(type, value == null ? null : Casts.cast(value, constant.type(), type));
+  }
+}

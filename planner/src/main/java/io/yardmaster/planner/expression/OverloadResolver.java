@@ -1,0 +1,105 @@
+package io.yardmaster.planner.expression;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Parameter;
+import io.yardmaster.engine.expression.Signature;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Chooses the overload of an engine function, and converts the arguments to fit it. */
+final class OverloadResolver {
+  /**
+   * The fraction digits that a product or quotient keeps when its exact type would exceed 38
+   * digits. Without this limit, a few multiplications would leave no integer digits.
+   */
+  private static final int MIN_REDUCED_SCALE = 12;
+
+  private OverloadResolver() {}
+
+  static Expr resolveCall(String name, List<Expr> arguments) {
+    List<Signature> signatures = BuiltInFunctions.REGISTRY.getSignatures(name);
+    Signature signature =
+        signatures.stream()
+            .filter(candidate -> candidate.acceptsArgumentCount(arguments.size()))
+            .min(Comparator.comparingInt(candidate -> getConversionCost(candidate, arguments)))
+            .orElseThrow(() -> FunctionResolver.createMismatchError(name, arguments));
+    return limitScale(
+        BuiltInFunctions.REGISTRY.createCall(name, convertArguments(signature, arguments)));
+  }
+
+  private static int getConversionCost(Signature signature, List<Expr> arguments) {
+    int cost = 0;
+    for (int index = 0; index < arguments.size(); index++) {
+      Parameter parameter = signature.getParameter(index, arguments.size());
+      cost += getConversionCost(arguments.get(index).type(), parameter);
+    }
+    return cost;
+  }
+
+  /** The costs make mixed arithmetic DOUBLE if an operand is inexact or a string, else DECIMAL. */
+  private static int getConversionCost(DataType type, Parameter parameter) {
+    if (parameter.accepts(type)) {
+      return 0;
+    }
+    boolean isIntegral =
+        Coercions.isIntegral(type) || Types.isTemporal(type) || type.equals(Coercions.UNKNOWN);
+    return switch (parameter) {
+      case INTEGER -> isIntegral ? 1 : 10;
+      case DECIMAL -> isIntegral ? 2 : 5;
+      case DOUBLE -> isIntegral || Types.isDecimal(type) ? 3 : 1;
+      default -> 4;
+    };
+  }
+
+  private static List<Expr> convertArguments(Signature signature, List<Expr> arguments) {
+    int argumentCount = arguments.size();
+    DataType sharedType =
+        Coercions.ensureType(
+            Coercions.findCommonType(
+                IntStream.range(0, argumentCount)
+                    .filter(index -> signature.getParameter(index, argumentCount) == Parameter.T)
+                    .mapToObj(index -> arguments.get(index).type())
+                    .toList()));
+    List<Expr> converted = new ArrayList<>(argumentCount);
+    for (Expr argument : arguments) {
+      DataType type = argument.type();
+      converted.add(
+          switch (signature.getParameter(converted.size(), argumentCount)) {
+            case T -> Coercions.coerce(argument, sharedType);
+            case ANY -> Coercions.ensureType(argument);
+            case BOOLEAN -> Coercions.cast(argument, Types.BOOLEAN);
+            case INTEGER -> Coercions.cast(argument, Types.isInteger(type) ? type : Types.BIGINT);
+            case DECIMAL -> Coercions.cast(argument, Coercions.toDecimal(type));
+            case DOUBLE -> Coercions.cast(argument, Types.DOUBLE);
+            case STRING -> Coercions.cast(argument, Types.STRING);
+            case TEMPORAL -> Coercions.castToTemporal(argument);
+          });
+    }
+    return converted;
+  }
+
+  private static Expr limitScale(Expr.Call call) {
+    boolean isProduct = call.function().equals("multiply");
+    if (call.type().getScale() <= MIN_REDUCED_SCALE
+        || !(isProduct || call.function().equals("divide"))) {
+      return call;
+    }
+    DataType left = call.arguments().getFirst().type();
+    DataType right = call.arguments().getLast().type();
+    int integerDigits =
+        Coercions.getIntegerDigits(left)
+            + (isProduct ? Coercions.getIntegerDigits(right) : right.getScale());
+    int minScale = Math.max(MIN_REDUCED_SCALE, Math.max(left.getScale(), right.getScale()));
+    int scale =
+        Math.min(
+            call.type().getScale(),
+            Math.max(minScale, Types.MAX_DECIMAL_PRECISION - integerDigits));
+    return new Expr.Call(
+        call.function(), Coercions.createDecimal(integerDigits, scale), call.arguments());
+  }
+}

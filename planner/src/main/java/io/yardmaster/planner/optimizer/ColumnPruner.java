@@ -1,0 +1,55 @@
+package io.yardmaster.planner.optimizer;
+
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.SourceNode;
+import java.util.Set;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.sql2rel.RelFieldTrimmer;
+import org.apache.calcite.tools.RelBuilder;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.calcite.util.mapping.Mapping;
+import org.apache.calcite.util.mapping.Mappings;
+
+/**
+ * Calcite's field trimmer, extended to narrow scans and to drop a column right after its last use,
+ * so that it is not sent between nodes. Public because Calcite finds the overloads by reflection.
+ */
+public final class ColumnPruner extends RelFieldTrimmer {
+  private final RelBuilder builder;
+
+  ColumnPruner(RelBuilder builder) {
+    super(null, builder);
+    this.builder = builder;
+  }
+
+  public TrimResult trimFields(
+      SourceNode source, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return result(
+        source.selectColumns(usedColumns.asList()),
+        createMapping(usedColumns, Algebra.getWidth(source)));
+  }
+
+  @Override
+  public TrimResult trimFields(
+      Filter filter, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return dropUnusedColumns(super.trimFields(filter, usedColumns, extraFields), usedColumns);
+  }
+
+  @Override
+  public TrimResult trimFields(
+      Join join, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return dropUnusedColumns(super.trimFields(join, usedColumns, extraFields), usedColumns);
+  }
+
+  private TrimResult dropUnusedColumns(TrimResult trimmed, ImmutableBitSet usedColumns) {
+    Mapping mapping = trimmed.right;
+    if (usedColumns.isEmpty() || usedColumns.cardinality() == mapping.getTargetCount()) {
+      return trimmed;
+    }
+    builder.push(trimmed.left);
+    builder.project(builder.fields(Mappings.apply2(mapping, usedColumns.asList())));
+    return result(builder.build(), createMapping(usedColumns, mapping.getSourceCount()));
+  }
+}

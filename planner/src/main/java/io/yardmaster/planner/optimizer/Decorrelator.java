@@ -1,0 +1,216 @@
+package io.yardmaster.planner.optimizer;
+
+import static io.yardmaster.planner.expression.Expressions.concat;
+import static io.yardmaster.planner.expression.Expressions.createCall;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.ColumnReference;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExpressionConverter;
+import io.yardmaster.planner.expression.Expressions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a subquery to its enclosing query, so that it runs once and not for each row. Subqueries
+ * are joined from the inside out; references to queries further out count as constants meanwhile.
+ *
+ * <p>Correlated predicates are pulled up into the join condition where that is possible, which
+ * reads no table twice. Everything else goes to {@link DomainPushDown}. Calcite's own decorrelators
+ * give wrong plans (journal/subquery-decorrelation.md).
+ */
+public final class Decorrelator {
+  private final Algebra algebra;
+  private final ExpressionConverter converter;
+  private final RelNode outer;
+  private final Correlation correlation;
+
+  /**
+   * An uncorrelated {@code node} that starts with the columns of a correlated one. Its rows that
+   * satisfy {@code predicates} for an outer row are the rows of the correlated one.
+   */
+  private record PulledUp(RelNode node, List<Expr> predicates) {}
+
+  /**
+   * An equality of a value of the subquery with one that does not depend on the subquery's rows.
+   */
+  private record Equality(Expr innerValue, Expr outerValue) {}
+
+  /** {@code outerColumns} maps the subquery's placeholders to columns of {@code outer}. */
+  public Decorrelator(Algebra algebra, RelNode outer, Map<Expr, Expr> outerColumns) {
+    this.algebra = algebra;
+    this.converter = algebra.getConverter();
+    this.outer = outer;
+    this.correlation = new Correlation(converter, outerColumns);
+  }
+
+  public boolean isCorrelated() {
+    return !correlation.getOuterColumns().isEmpty();
+  }
+
+  /**
+   * Returns the join of the outer query with {@code subquery}, whose columns may be followed by
+   * more.
+   *
+   * @param conjuncts refer to the columns of the outer query, then those of {@code subquery}
+   */
+  public RelNode joinSubquery(JoinRelType type, RelNode subquery, List<Expr> conjuncts) {
+    PulledUp pulledUp = pullUp(subquery);
+    return join(type, pulledUp == null ? pushDownDomain(subquery) : pulledUp, conjuncts);
+  }
+
+  /**
+   * Returns the columns of the outer query, then the value of {@code subquery}, which has one
+   * column and at most one row.
+   */
+  public RelNode appendScalar(RelNode subquery) {
+    Expr value = Algebra.getColumns(subquery).getFirst();
+    RelNode source = subquery;
+    if (source instanceof Project project && !project.containsOver()) {
+      value = converter.toEngine(project.getProjects().getFirst());
+      source = project.getInput();
+    }
+    if (source instanceof Aggregate aggregate && aggregate.getGroupSet().isEmpty()) {
+      PulledUp grouped = pullUpThroughAggregate(aggregate);
+      if (grouped != null) {
+        // An outer row without a group still has a result: that of aggregating no rows.
+        List<Expr> results =
+            DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
+        return appendColumn(
+            join(JoinRelType.LEFT, grouped, List.of()),
+            value.replaceColumns(column -> results.get(column.index())));
+      }
+    }
+    RelNode joined = joinSubquery(JoinRelType.LEFT, subquery, List.of());
+    return appendColumn(joined, Algebra.getColumns(joined).get(Algebra.getWidth(outer)));
+  }
+
+  private RelNode appendColumn(RelNode joined, Expr value) {
+    Expr resolved = Expressions.substitute(value, correlation.getOuterColumns());
+    return algebra.project(joined, concat(Algebra.getColumns(outer), List.of(resolved)));
+  }
+
+  private RelNode join(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {
+    List<Expr> condition = new ArrayList<>(conjuncts);
+    for (Expr predicate : subquery.predicates()) {
+      Expr test = type == JoinRelType.LEFT_MARK ? makeTwoValued(predicate) : predicate;
+      condition.add(
+          Expressions.substitute(
+              Expressions.shiftColumns(test, Algebra.getWidth(outer)),
+              correlation.getOuterColumns()));
+    }
+    return algebra.join(type, outer, subquery.node(), condition);
+  }
+
+  /** A row that a predicate removes from the subquery must not make the mark NULL. */
+  private Expr makeTwoValued(Expr predicate) {
+    if (Expressions.isCallTo(predicate, "null_safe_equal")) {
+      return predicate;
+    }
+    Equality equality = matchEquality(predicate);
+    return equality == null
+        ? createCall("coalesce", predicate, Expressions.FALSE)
+        : createCall(
+            "and",
+            createCall("null_safe_equal", equality.outerValue(), equality.innerValue()),
+            createCall("is_not_null", equality.innerValue()));
+  }
+
+  private @Nullable PulledUp pullUp(RelNode node) {
+    if (!correlation.isUsedBy(node)) {
+      return new PulledUp(node, List.of());
+    }
+    return switch (node) {
+      case Filter filter -> pullUpFromFilter(filter);
+      case Project project when !project.containsOver() -> pullUpThroughProject(project);
+      case Aggregate aggregate when !aggregate.getGroupSet().isEmpty() ->
+          pullUpThroughAggregate(aggregate);
+      default -> null;
+    };
+  }
+
+  private @Nullable PulledUp pullUpFromFilter(Filter filter) {
+    PulledUp input = pullUp(filter.getInput());
+    if (input == null) {
+      return null;
+    }
+    List<Expr> correlated = new ArrayList<>(input.predicates());
+    List<Expr> local = new ArrayList<>();
+    for (Expr conjunct : converter.toEngine(filter.getCondition()).getConjuncts()) {
+      (correlation.isUsedBy(conjunct) ? correlated : local).add(conjunct);
+    }
+    return new PulledUp(algebra.filter(input.node(), local), correlated);
+  }
+
+  private @Nullable PulledUp pullUpThroughProject(Project project) {
+    PulledUp input = correlation.isUsedDirectlyBy(project) ? null : pullUp(project.getInput());
+    if (input == null) {
+      return null;
+    }
+    List<Expr> columns = converter.toEngine(project.getProjects());
+    return new PulledUp(
+        algebra.project(input.node(), concat(columns, Algebra.getColumns(input.node()))),
+        input.predicates().stream()
+            .map(predicate -> Expressions.shiftColumns(predicate, columns.size()))
+            .toList());
+  }
+
+  /** Equalities select whole groups once their inner values are group keys. */
+  private @Nullable PulledUp pullUpThroughAggregate(Aggregate aggregate) {
+    PulledUp input = pullUp(aggregate.getInput());
+    if (input == null) {
+      return null;
+    }
+    List<Expr> keys = new ArrayList<>();
+    List<Expr> predicates = new ArrayList<>();
+    for (Expr predicate : input.predicates()) {
+      Equality equality = matchEquality(predicate);
+      if (equality == null) {
+        return null;
+      }
+      Expr keyColumn =
+          new ColumnReference(
+              Algebra.getWidth(aggregate) + keys.size(), equality.innerValue().type());
+      predicates.add(createCall("equal", keyColumn, equality.outerValue()));
+      keys.add(equality.innerValue());
+    }
+    int addedKeyCount = keys.size();
+    List<Expr> inputColumns = Algebra.getColumns(input.node());
+    aggregate.getGroupSet().forEach(index -> keys.add(inputColumns.get(index)));
+    RelNode grouped = algebra.aggregate(input.node(), keys, Algebra.getAggregates(aggregate));
+    return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
+  }
+
+  private @Nullable Equality matchEquality(Expr predicate) {
+    if (predicate instanceof Expr.Call call && call.function().equals("equal")) {
+      for (List<Expr> sides : List.of(call.arguments(), call.arguments().reversed())) {
+        if (!correlation.isUsedBy(sides.getFirst()) && !Expressions.hasColumns(sides.getLast())) {
+          return new Equality(sides.getFirst(), sides.getLast());
+        }
+      }
+    }
+    return null;
+  }
+
+  private PulledUp pushDownDomain(RelNode subquery) {
+    List<Expr> placeholders = List.copyOf(correlation.getOuterColumns().keySet());
+    RelNode unnested = new DomainPushDown(algebra, outer, correlation).pushInto(subquery);
+    return new PulledUp(
+        moveLeadingColumnsToEnd(unnested, placeholders.size()),
+        Algebra.matchLeadingColumns(placeholders, Algebra.getWidth(subquery)));
+  }
+
+  private RelNode moveLeadingColumnsToEnd(RelNode node, int columnCount) {
+    List<Expr> columns = new ArrayList<>(Algebra.getColumns(node));
+    Collections.rotate(columns, -columnCount);
+    return algebra.project(node, columns);
+  }
+}

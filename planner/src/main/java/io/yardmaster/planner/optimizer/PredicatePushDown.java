@@ -1,0 +1,63 @@
+package io.yardmaster.planner.optimizer;
+
+import java.util.List;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.rules.FilterJoinRule.FilterIntoJoinRule;
+import org.apache.calcite.rel.rules.FilterJoinRule.JoinConditionPushRule;
+import org.apache.calcite.rex.RexNode;
+
+/** Moves filters toward the scans with Calcite's rules, and merges adjacent projections. */
+final class PredicatePushDown {
+  private static final HepProgram PROGRAM =
+      HepProgram.builder()
+          .addRuleCollection(
+              List.of(
+                  new FilterIntoJoin(),
+                  new JoinConditionPush(),
+                  CoreRules.FILTER_MERGE,
+                  CoreRules.FILTER_PROJECT_TRANSPOSE,
+                  CoreRules.FILTER_AGGREGATE_TRANSPOSE,
+                  CoreRules.FILTER_SET_OP_TRANSPOSE,
+                  CoreRules.FILTER_SORT_TRANSPOSE,
+                  CoreRules.PROJECT_MERGE,
+                  CoreRules.PROJECT_REMOVE))
+          .build();
+
+  private PredicatePushDown() {}
+
+  static RelNode pushDown(RelNode root) {
+    HepPlanner planner = new HepPlanner(PROGRAM);
+    planner.setRoot(root);
+    return planner.findBestExp();
+  }
+
+  // Both rules would rewrite a = x AND a = y to a = x AND x = y. That keeps TRUE but exchanges
+  // FALSE
+  // and NULL, which changes the result of a mark join. JoinGraph infers equalities for inner joins.
+
+  private static final class FilterIntoJoin extends FilterIntoJoinRule {
+    FilterIntoJoin() {
+      super(FilterIntoJoinRuleConfig.DEFAULT);
+    }
+
+    @Override
+    protected List<RexNode> inferJoinEqualConditions(List<RexNode> conjuncts, Join join) {
+      return conjuncts;
+    }
+  }
+
+  private static final class JoinConditionPush extends JoinConditionPushRule {
+    JoinConditionPush() {
+      super(JoinConditionPushRuleConfig.DEFAULT);
+    }
+
+    @Override
+    protected List<RexNode> inferJoinEqualConditions(List<RexNode> conjuncts, Join join) {
+      return conjuncts;
+    }
+  }
+}

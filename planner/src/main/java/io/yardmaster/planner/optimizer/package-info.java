@@ -1,0 +1,7 @@
+/**
+ * Rewrites relational algebra: decorrelation, predicate push-down, join order and column pruning.
+ */
+@NullMarked
+package io.yardmaster.planner.optimizer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,37 @@
+package io.yardmaster.planner.plan;
+
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import java.util.List;
+
+/**
+ * An aggregate over input columns.
+ *
+ * @param orderKeys the order of GROUP_CONCAT's values; otherwise empty
+ */
+public record AggregateCall(
+    Kind kind,
+    List<Integer> arguments,
+    boolean distinct,
+    List<PlanNode.Sort.Key> orderKeys,
+    DataType type) {
+
+  /** The planner reduces all other aggregates to these. The first six are the storage nodes'. */
+  public enum Kind {
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    MIN_BY,
+    MAX_BY,
+    /** (STRING value, STRING separator) to STRING. The separator is the same in every row. */
+    GROUP_CONCAT,
+    /**
+     * (DOUBLE value, DOUBLE fraction) to DOUBLE, with linear interpolation. The fraction is from 0
+     * to 1 and the same in every row.
+     */
+    PERCENTILE,
+    /** (DOUBLE value) to DOUBLE: the sum of the squared differences from the mean. */
+    SQUARED_DEVIATIONS
+  }
+}

@@ -1,0 +1,165 @@
+package io.yardmaster.planner.plan;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An optimized operator tree without parameters, whose constants are folded. Operators mean the
+ * same as their namesakes in plan.proto, and refer to the columns of their inputs by index.
+ * Immutable.
+ */
+public sealed interface LogicalPlan {
+  /** Returns the types of the output columns. */
+  List<DataType> types();
+
+  double estimatedRowCount();
+
+  /** Returns the inputs from left to right. */
+  default List<LogicalPlan> getInputs() {
+    return switch (this) {
+      case Scan _, Values _ -> List.of();
+      case Filter filter -> List.of(filter.input());
+      case Project project -> List.of(project.input());
+      case Aggregate aggregate -> List.of(aggregate.input());
+      case Sort sort -> List.of(sort.input());
+      case Window window -> List.of(window.input());
+      case Join join -> List.of(join.left(), join.right());
+      case UnionAll union -> union.inputs();
+    };
+  }
+
+  /**
+   * Reads a stored table.
+   *
+   * @param partitionNames the partitions to read, or empty for all
+   * @param columns may be empty, to count rows
+   * @param predicate refers to {@code columns}
+   */
+  record Scan(
+      long tableId,
+      List<String> partitionNames,
+      List<Column> columns,
+      @Nullable Expr predicate,
+      double estimatedRowCount)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return columns.stream().map(Column::getType).toList();
+    }
+  }
+
+  /** Literal rows. There may be no rows, and rows without columns. */
+  record Values(List<DataType> types, List<List<Expr.Constant>> rows) implements LogicalPlan {
+    @Override
+    public double estimatedRowCount() {
+      return rows.size();
+    }
+  }
+
+  /** The rows for which {@code predicate} is TRUE. */
+  record Filter(LogicalPlan input, Expr predicate, double estimatedRowCount)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return input.types();
+    }
+  }
+
+  /** One column for each expression. Keeps the order of the rows. */
+  record Project(LogicalPlan input, List<Expr> expressions) implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return Expr.getTypes(expressions);
+    }
+
+    @Override
+    public double estimatedRowCount() {
+      return input.estimatedRowCount();
+    }
+  }
+
+  /** The group columns, then one column for each call. Without group columns, exactly one row. */
+  record Aggregate(
+      LogicalPlan input,
+      List<Integer> groupColumns,
+      List<AggregateCall> calls,
+      double estimatedRowCount)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return Types.concat(
+          Types.select(input.types(), groupColumns),
+          calls.stream().map(AggregateCall::type).toList());
+    }
+  }
+
+  /** A join. Where the kind allows it, the smaller input is on the right. */
+  record Join(
+      PlanNode.Join.Kind kind,
+      LogicalPlan left,
+      LogicalPlan right,
+      List<PlanNode.Join.Key> keys,
+      @Nullable Expr residual,
+      double estimatedRowCount)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return switch (kind) {
+        case SEMI, ANTI -> left.types();
+        case MARK -> Types.concat(left.types(), List.of(Types.BOOLEAN));
+        default -> Types.concat(left.types(), right.types());
+      };
+    }
+  }
+
+  /** Without keys, a plain OFFSET and LIMIT. */
+  record Sort(LogicalPlan input, List<PlanNode.Sort.Key> keys, long offset, OptionalLong limit)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return input.types();
+    }
+
+    @Override
+    public double estimatedRowCount() {
+      return Math.min(input.estimatedRowCount(), (double) limit.orElse(Long.MAX_VALUE));
+    }
+  }
+
+  /** The rows of all inputs, which have the same types. */
+  record UnionAll(List<LogicalPlan> inputs) implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return inputs.getFirst().types();
+    }
+
+    @Override
+    public double estimatedRowCount() {
+      return inputs.stream().mapToDouble(LogicalPlan::estimatedRowCount).sum();
+    }
+  }
+
+  /** The input columns, then one column for each call. Neither input nor output is ordered. */
+  record Window(
+      LogicalPlan input,
+      List<Integer> partitionColumns,
+      List<PlanNode.Sort.Key> orderKeys,
+      List<WindowCall> calls)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return Types.concat(input.types(), calls.stream().map(WindowCall::type).toList());
+    }
+
+    @Override
+    public double estimatedRowCount() {
+      return input.estimatedRowCount();
+    }
+  }
+}
