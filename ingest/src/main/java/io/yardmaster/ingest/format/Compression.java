@@ -1,0 +1,43 @@
+package io.yardmaster.ingest.format;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
+
+/** The values of the header {@code compress_type}. */
+public enum Compression {
+  PLAIN,
+  GZ,
+  BZ2,
+  LZ4,
+  DEFLATE;
+
+  /** Accepts a body of zero bytes, which Flink sends for an empty load, and concatenated files. */
+  public InputStream decompressStream(InputStream body) throws IOException {
+    if (this == PLAIN) {
+      return body;
+    }
+    InputStream input = new BufferedInputStream(body);
+    input.mark(1);
+    if (input.read() < 0) {
+      return input;
+    }
+    input.reset();
+    return switch (this) {
+      case PLAIN -> input;
+      // The JDK's GZIPInputStream would take a damaged later member for the end of the input.
+      case GZ ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
+      case BZ2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
+      case LZ4 -> new FramedLZ4CompressorInputStream(input, /* decompressConcatenated= */ true);
+      case DEFLATE -> new InflaterInputStream(input);
+    };
+  }
+}

@@ -1,0 +1,260 @@
+package io.yardmaster.ingest.format;
+
+import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
+
+import com.google.common.base.CharMatcher;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.format.InputFormat.Csv;
+import io.yardmaster.ingest.format.InputFormat.QuoteHandling;
+import io.yardmaster.ingest.format.InputFormat.Quoting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one CSV body. Input that has two plausible meanings is rejected, never guessed at. */
+final class CsvRowReader {
+  static final String NULL_TEXT = "\\N";
+  private static final String COMMON_SEPARATORS = ",;|\t";
+
+  private final Csv format;
+  private final InputFields fields;
+  private final RowConsumer consumer;
+  private final LineReader lines;
+  private final @Nullable QuotedRecordParser quotedParser;
+  private final TextRow row;
+
+  /** The current record's values, in the order of the file. */
+  private final List<@Nullable String> values = new ArrayList<>();
+
+  /** The index in {@code fields} of each value. */
+  private int[] fieldIndexes;
+
+  CsvRowReader(Csv format, InputStream input, InputFields fields, RowConsumer consumer) {
+    this.format = format;
+    this.fields = fields;
+    this.consumer = consumer;
+    lines = new LineReader(input, format.lineDelimiter());
+    Quoting quoting = format.quoting();
+    quotedParser =
+        quoting == null ? null : new QuotedRecordParser(format.columnSeparator(), quoting);
+    row = new TextRow(fields.getCount());
+    fieldIndexes = new int[fields.getCount()];
+    Arrays.setAll(fieldIndexes, index -> index);
+  }
+
+  void readRows() throws IOException {
+    long recordCount = 0;
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      long lineNumber = lines.getLineNumber();
+      try {
+        if (lineNumber <= format.skippedLineCount()) {
+          checkSkippedLine(line);
+        } else if (!isBlank(line)) {
+          recordCount++;
+          splitRecord(line);
+          if (recordCount > format.headerRowCount()) {
+            fillRow(line, recordCount == 1);
+            consumer.acceptRow(lineNumber, row);
+          } else if (recordCount == 1) {
+            fieldIndexes = mapHeader(line);
+          }
+        }
+      } catch (InvalidRowException e) {
+        if (recordCount <= format.headerRowCount()) {
+          throw new YardmasterException(
+              ErrorCode.INVALID_DATA, "Line %d: %s".formatted(lineNumber, e.getReason()), e);
+        }
+        consumer.rejectRow(lineNumber, e.getReason(), line);
+      }
+    }
+  }
+
+  private boolean isBlank(String line) {
+    return line.isEmpty()
+        || (fieldIndexes.length > 1 && line.isBlank() && !line.contains(format.columnSeparator()));
+  }
+
+  private void splitRecord(String line) throws IOException, InvalidRowException {
+    values.clear();
+    if (quotedParser == null || !quotedParser.containsQuote(line)) {
+      splitAtSeparators(line);
+    } else {
+      try {
+        if (!quotedParser.parseRecord(line, values)) {
+          parseMultilineRecord(quotedParser, line);
+        }
+      } catch (InvalidRowException e) {
+        lines.checkEncoding();
+        throw e;
+      }
+    }
+    lines.checkEncoding();
+  }
+
+  private void splitAtSeparators(String line) {
+    String separator = format.columnSeparator();
+    int start = 0;
+    while (start <= line.length()) {
+      int separatorIndex = line.indexOf(separator, start);
+      int end = separatorIndex < 0 ? line.length() : separatorIndex;
+      String value = line.substring(start, end);
+      values.add(value.equals(NULL_TEXT) ? null : value);
+      start = end + separator.length();
+    }
+  }
+
+  /** A failure ends the load: the record may have absorbed good rows, so it cannot be filtered. */
+  private void parseMultilineRecord(QuotedRecordParser parser, String firstLine)
+      throws IOException {
+    long firstLineNumber = lines.getLineNumber();
+    StringBuilder record = new StringBuilder(firstLine);
+    String reason = "a quote is never closed; set escape:none if a backslash before it is data";
+    try {
+      while (record.length() <= TextRow.MAX_BYTES) {
+        String terminator = lines.getTerminator();
+        String line = lines.readLine();
+        if (line == null) {
+          break;
+        }
+        record.append(terminator).append(line);
+        if (parser.closesQuote(line)) {
+          if (parser.parseRecord(record.toString(), values)) {
+            return;
+          }
+          break;
+        }
+      }
+    } catch (InvalidRowException e) {
+      reason = e.getReason();
+    }
+    throw new YardmasterException(
+        ErrorCode.INVALID_DATA,
+        "Lines %d to %d: %s".formatted(firstLineNumber, lines.getLineNumber(), reason));
+  }
+
+  private void fillRow(String line, boolean firstRecord) throws InvalidRowException {
+    checkFieldCount(line);
+    if (firstRecord && namesAllFields()) {
+      throw new InvalidRowException(
+          "the row holds the column names; set the header format:csv_with_names");
+    }
+    row.clear();
+    int emptyCount = 0;
+    for (int i = 0; i < fieldIndexes.length; i++) {
+      String value = values.get(i);
+      if (value != null && value.isEmpty()) {
+        emptyCount++;
+      }
+      row.setValue(fieldIndexes[i], value == null ? null : handleQuotes(value, i));
+    }
+    // Spreadsheets write an empty row like this, but so would a program a row of empty strings.
+    if (emptyCount == fieldIndexes.length
+        && (quotedParser == null || !quotedParser.containsQuote(line))) {
+      throw new InvalidRowException(
+          "every field is empty; remove the row, write NULL as \\N, or set max_filter_ratio");
+    }
+  }
+
+  private String handleQuotes(String value, int valueIndex) throws InvalidRowException {
+    if (value.length() < 2 || value.charAt(0) != '"' || !value.endsWith("\"")) {
+      return value;
+    }
+    if (format.quoteHandling() == QuoteHandling.REJECT && quotedParser == null) {
+      throw new InvalidRowException(
+          ("column %s has the quoted value %s; set the header enclose:\" to remove the quotes, or"
+                  + " trim_double_quotes:false to store them")
+              .formatted(fields.names().get(fieldIndexes[valueIndex]), abbreviateText(value)));
+    }
+    return format.quoteHandling() == QuoteHandling.TRIM
+        ? value.substring(1, value.length() - 1)
+        : value;
+  }
+
+  private void checkFieldCount(String line) throws InvalidRowException {
+    if (values.size() != fieldIndexes.length) {
+      throw new InvalidRowException(
+          "the row has %d columns, expected %d; %s"
+              .formatted(values.size(), fieldIndexes.length, suggestHeader(line)));
+    }
+  }
+
+  private String suggestHeader(String line) {
+    if (line.indexOf('\r') >= 0) {
+      return "set the header line_delimiter:\\r if lines end with CR";
+    }
+    if (line.startsWith("{") || line.startsWith("[")) {
+      return "set the header format:json if the body is JSON";
+    }
+    if (values.size() == 1) {
+      int index = CharMatcher.anyOf(COMMON_SEPARATORS).indexIn(line);
+      if (index >= 0) {
+        return "set the header column_separator:"
+            + line.substring(index, index + 1).replace("\t", "\\t")
+            + " if that separates the columns, or skip_lines for a title";
+      }
+    }
+    if (quotedParser == null && line.indexOf('"') >= 0) {
+      return "set the header enclose:\" if fields are quoted";
+    }
+    return "list the file's fields in the header columns, or check column_separator and skip_lines";
+  }
+
+  /** Maps by name. Only a client's own list of fields can rename a header's names by position. */
+  private int[] mapHeader(String line) throws InvalidRowException {
+    if (fields.explicit() || values.size() > fields.getCount()) {
+      checkFieldCount(line);
+    }
+    int[] indexes = findFieldIndexes();
+    if (areDistinctFields(indexes)) {
+      return indexes;
+    }
+    if (fields.explicit()
+        && IntStream.range(0, indexes.length).allMatch(i -> indexes[i] < 0 || indexes[i] == i)) {
+      return fieldIndexes;
+    }
+    throw new InvalidRowException(
+        "the header row names %s, expected distinct names from %s; %s"
+            .formatted(
+                abbreviateText(values.toString()),
+                abbreviateText(fields.names().toString()),
+                suggestHeader(line)));
+  }
+
+  private void checkSkippedLine(String line) throws InvalidRowException {
+    lines.checkEncoding();
+    values.clear();
+    splitAtSeparators(line);
+    if (line.indexOf('\r') >= 0) {
+      throw new InvalidRowException("the skipped line contains CR; " + suggestHeader(line));
+    }
+    if (namesAllFields() && !Arrays.equals(findFieldIndexes(), fieldIndexes)) {
+      throw new InvalidRowException(
+          "the skipped line lists the columns in another order than %s; set format:csv_with_names"
+              .formatted(abbreviateText(fields.names().toString())));
+    }
+  }
+
+  private boolean namesAllFields() {
+    // The first test spares an ordinary first row the comparison of names.
+    return values.size() == fields.getCount()
+        && values.stream().allMatch(CsvRowReader::canBeName)
+        && areDistinctFields(findFieldIndexes());
+  }
+
+  private static boolean canBeName(@Nullable String value) {
+    return value != null && !value.isEmpty() && !Character.isDigit(value.charAt(0));
+  }
+
+  private int[] findFieldIndexes() {
+    return values.stream().mapToInt(name -> name == null ? -1 : fields.findIndex(name)).toArray();
+  }
+
+  private static boolean areDistinctFields(int[] indexes) {
+    return Arrays.stream(indexes).filter(index -> index >= 0).distinct().count() == indexes.length;
+  }
+}

@@ -1,0 +1,166 @@
+package io.yardmaster.ingest.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.format.InputFormat.Json;
+import io.yardmaster.ingest.format.JsonPath.Index;
+import io.yardmaster.ingest.format.JsonPath.Member;
+import io.yardmaster.ingest.format.JsonPath.Step;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/** Finds the rows in one JSON body. It streams, so an outer array can have any size. */
+final class JsonRowReader {
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(TextRow.MAX_BYTES)
+                  .maxNestingDepth(100)
+                  .build())
+          .build();
+
+  private final Json format;
+  private final RowConsumer consumer;
+  private final JsonFieldExtractor extractor;
+  private final boolean arraysHoldRows;
+
+  /** The current line if the body is read by line, otherwise 0. */
+  private long currentLineNumber;
+
+  private long rowCount;
+
+  JsonRowReader(Json format, InputFields fields, RowConsumer consumer) {
+    if (!format.paths().isEmpty() && format.paths().size() != fields.getCount()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The header jsonpaths has %d paths, expected one for each of %s; name them in columns"
+              .formatted(format.paths().size(), fields.names()));
+    }
+    this.format = format;
+    this.consumer = consumer;
+    extractor = new JsonFieldExtractor(fields, format.paths());
+    // An array can be a row itself only if the paths index into it.
+    arraysHoldRows =
+        format.stripOuterArray()
+            || format.paths().stream().noneMatch(path -> startsWithIndex(path.steps()));
+  }
+
+  void readRows(InputStream input) throws IOException {
+    String lineDelimiter = format.lineDelimiter();
+    if (lineDelimiter != null) {
+      readLines(new LineReader(input, lineDelimiter));
+      return;
+    }
+    try (JsonParser parser = FACTORY.createParser(input)) {
+      try {
+        readDocuments(parser);
+      } catch (JsonProcessingException e) {
+        throw createSyntaxError(parser.currentLocation().getLineNr(), e);
+      }
+    }
+  }
+
+  private void readLines(LineReader lines) throws IOException {
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      currentLineNumber = lines.getLineNumber();
+      long previousRowCount = rowCount;
+      try (JsonParser parser = FACTORY.createParser(line)) {
+        lines.checkEncoding();
+        readDocuments(parser);
+      } catch (InvalidRowException e) {
+        consumer.rejectRow(currentLineNumber, e.getReason(), line);
+      } catch (JsonProcessingException e) {
+        if (rowCount > previousRowCount) {
+          // The line's earlier rows are accepted already, so it cannot be filtered as a whole.
+          throw createSyntaxError(currentLineNumber, e);
+        }
+        consumer.rejectRow(
+            currentLineNumber,
+            "invalid JSON with read_json_by_line:true: " + e.getOriginalMessage(),
+            line);
+      }
+    }
+  }
+
+  private void readDocuments(JsonParser parser) throws IOException {
+    List<Step> root = format.root().steps();
+    while (parser.nextToken() != null) {
+      if (!root.isEmpty() && !startsWithIndex(root) && parser.isExpectedStartArrayToken()) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          readDocument(parser, root);
+        }
+      } else {
+        readDocument(parser, root);
+      }
+    }
+  }
+
+  private void readDocument(JsonParser parser, List<Step> root) throws IOException {
+    if (!followPath(parser, root)) {
+      consumer.rejectRow(getLineNumber(parser), "the JSON document has no value at json_root", "");
+    }
+  }
+
+  /** Consumes the current value, reads the rows at {@code path}, and returns whether it exists. */
+  private boolean followPath(JsonParser parser, List<Step> path) throws IOException {
+    if (path.isEmpty()) {
+      if (arraysHoldRows && parser.isExpectedStartArrayToken()) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          readRow(parser);
+        }
+      } else {
+        readRow(parser);
+      }
+      return true;
+    }
+    boolean found = false;
+    if (parser.currentToken().isStructStart()) {
+      for (int i = 0; !parser.nextToken().isStructEnd(); i++) {
+        Step step = new Index(i);
+        if (parser.currentToken() == JsonToken.FIELD_NAME) {
+          step = new Member(parser.currentName());
+          parser.nextToken();
+        }
+        if (step.equals(path.getFirst())) {
+          found |= followPath(parser, path.subList(1, path.size()));
+        } else {
+          parser.skipChildren();
+        }
+      }
+    }
+    return found;
+  }
+
+  private void readRow(JsonParser parser) throws IOException {
+    long lineNumber = getLineNumber(parser);
+    rowCount++;
+    try {
+      consumer.acceptRow(lineNumber, extractor.extractRow(parser));
+    } catch (InvalidRowException e) {
+      consumer.rejectRow(lineNumber, e.getReason(), extractor.describeRow());
+    }
+  }
+
+  private long getLineNumber(JsonParser parser) {
+    return currentLineNumber > 0 ? currentLineNumber : parser.currentTokenLocation().getLineNr();
+  }
+
+  private static boolean startsWithIndex(List<Step> path) {
+    return !path.isEmpty() && path.getFirst() instanceof Index;
+  }
+
+  private static YardmasterException createSyntaxError(long line, JsonProcessingException cause) {
+    return new YardmasterException(
+        ErrorCode.INVALID_DATA,
+        "Line %d: invalid JSON: %s".formatted(line, cause.getOriginalMessage()),
+        cause);
+  }
+}

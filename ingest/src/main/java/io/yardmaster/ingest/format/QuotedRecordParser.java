@@ -1,0 +1,133 @@
+package io.yardmaster.ingest.format;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.yardmaster.ingest.format.InputFormat.Quoting;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses a record that contains the {@code enclose} character, with FastCSV.
+ *
+ * <p>FastCSV implements RFC 4180, which has no escape character and ends a record at any CR or LF.
+ * So escape sequences and line breaks are masked with characters that the record lacks, and are
+ * restored in each field.
+ */
+final class QuotedRecordParser {
+  private static final char FIRST_MASK = '\uE000';
+
+  private record Field(String text, boolean quoted) {}
+
+  /** {@code character} stands for {@code source}, which within quotes means {@code value}. */
+  private record Mask(String character, String source, String value) {}
+
+  private final Quoting quoting;
+  private final CsvReader.CsvReaderBuilder reader;
+  private final List<String> maskedSequences = new ArrayList<>(List.of("\r", "\n"));
+  private final @Nullable String doubledEscape;
+
+  QuotedRecordParser(String columnSeparator, Quoting quoting) {
+    this.quoting = quoting;
+    reader = CsvReader.builder().fieldSeparator(columnSeparator).quoteCharacter(quoting.enclose());
+    Character escape = quoting.escape();
+    doubledEscape = escape == null ? null : escape.toString().repeat(2);
+    if (doubledEscape != null) {
+      maskedSequences.add(doubledEscape);
+      maskedSequences.add(escape + String.valueOf(quoting.enclose()));
+    }
+  }
+
+  boolean containsQuote(String line) {
+    return line.indexOf(quoting.enclose()) >= 0;
+  }
+
+  /** Returns whether {@code line}, which starts within quotes, ends outside them. */
+  boolean closesQuote(String line) {
+    Character escape = quoting.escape();
+    boolean closed = false;
+    for (int i = 0; i < line.length(); i++) {
+      if (escape != null && line.charAt(i) == escape) {
+        i++;
+      } else if (line.charAt(i) == quoting.enclose()) {
+        closed = !closed;
+      }
+    }
+    return closed;
+  }
+
+  /** Appends the fields to {@code values}. Returns false if the record ends within quotes. */
+  boolean parseRecord(String record, List<@Nullable String> values) throws InvalidRowException {
+    List<Mask> masks = chooseMasks(record);
+    String masked = record;
+    for (Mask mask : masks) {
+      masked = masked.replace(mask.source(), mask.character());
+    }
+    List<Field> fields;
+    try {
+      // This is the only unmasked LF, so a field that contains it has an unclosed quote.
+      fields = reader.allowUnclosedQuote(true).ofSingleCsvRecord(new Collector(), masked + "\n");
+    } catch (CsvParseException e) {
+      throw new InvalidRowException(
+          "a closing quote is followed by more text; check the headers column_separator and"
+              + " enclose, and set escape:none if a backslash before a quote is data");
+    }
+    if (fields.getLast().text().endsWith("\n")) {
+      return false;
+    }
+    for (Field field : fields) {
+      values.add(restoreField(field, masks));
+    }
+    return true;
+  }
+
+  private List<Mask> chooseMasks(String record) throws InvalidRowException {
+    List<Mask> masks = new ArrayList<>();
+    BitSet usedMasks = new BitSet(0);
+    for (String sequence : maskedSequences) {
+      if (record.contains(sequence)) {
+        record.chars().filter(c -> c >= FIRST_MASK).forEach(c -> usedMasks.set(c - FIRST_MASK));
+        int maskIndex = usedMasks.nextClearBit(0);
+        if (FIRST_MASK + maskIndex > Character.MAX_VALUE) {
+          throw new InvalidRowException("the row contains every character from U+E000 to U+FFFF");
+        }
+        usedMasks.set(maskIndex);
+        String character = Character.toString(FIRST_MASK + maskIndex);
+        masks.add(new Mask(character, sequence, sequence.substring(sequence.length() - 1)));
+      }
+    }
+    return masks;
+  }
+
+  private @Nullable String restoreField(Field field, List<Mask> masks) throws InvalidRowException {
+    String text = field.text();
+    for (Mask mask : masks) {
+      if (field.quoted()
+          && !quoting.explicitEscape()
+          && mask.source().equals(doubledEscape)
+          && text.contains(mask.character())) {
+        throw new InvalidRowException(
+            "a quoted field contains \\\\; set the header escape:\\ if that means one backslash,"
+                + " or escape:none if it means two");
+      }
+      text = text.replace(mask.character(), field.quoted() ? mask.value() : mask.source());
+    }
+    return !field.quoted() && text.equals(CsvRowReader.NULL_TEXT) ? null : text;
+  }
+
+  private static final class Collector extends AbstractBaseCsvCallbackHandler<List<Field>> {
+    private final List<Field> fields = new ArrayList<>();
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
+      fields.add(new Field(new String(buffer, offset, length), quoted));
+    }
+
+    @Override
+    protected List<Field> buildRecord() {
+      return fields;
+    }
+  }
+}
