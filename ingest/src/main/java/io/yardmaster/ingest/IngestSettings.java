@@ -1,0 +1,39 @@
+package io.yardmaster.ingest;
+
+import io.yardmaster.common.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the load path. */
+public final class IngestSettings {
+  public static final Setting<Duration> LOAD_COMMIT_TIMEOUT =
+      Setting.ofDuration(
+          "load_commit_timeout",
+          "30s",
+          "Time for writing and committing a load after its last row has arrived.");
+  public static final Setting<Duration> LOAD_PUBLISH_TIMEOUT =
+      Setting.ofDuration(
+          "load_publish_timeout",
+          "10s",
+          "Time after which a committed load that is not visible gets the reply Publish Timeout.");
+  public static final Setting<Duration> LOAD_PRECOMMIT_TIMEOUT =
+      Setting.ofDuration(
+          "load_precommit_timeout",
+          "1h",
+          "Time after which a pre-committed two-phase load is aborted.");
+  public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
+      Setting.ofInt(
+          "max_automatic_partitions",
+          2_000,
+          1,
+          "Number of partitions in a table beyond which loads create no more.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          LOAD_COMMIT_TIMEOUT,
+          LOAD_PUBLISH_TIMEOUT,
+          LOAD_PRECOMMIT_TIMEOUT,
+          MAX_AUTOMATIC_PARTITIONS);
+
+  private IngestSettings() {}
+}

@@ -1,0 +1,145 @@
+package io.yardmaster.ingest;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.protocol.PartitionVersion;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes one load.
+ *
+ * @param table from an image behind a read barrier, so that no acknowledged DDL is missed
+ * @param columns the table column of each input column; the others get their defaults
+ * @param partial whether the other columns keep their stored values instead (UNIQUE tables)
+ * @param partitionNames the only partitions that rows may go to; empty for all
+ * @param timeZone of CURRENT_TIMESTAMP defaults, and to which times with an offset are converted
+ * @param strict whether a value that cannot be converted rejects its row, or becomes NULL
+ */
+public record LoadRequest(
+    Table table,
+    String user,
+    String label,
+    List<ColumnDefinition> columns,
+    boolean partial,
+    List<String> partitionNames,
+    ZoneId timeZone,
+    boolean strict,
+    Duration timeout,
+    CommitOptions commitOptions) {
+  private static final Pattern LABEL_PATTERN = Pattern.compile("[-_A-Za-z0-9:]{1,128}");
+
+  public LoadRequest {
+    if (!LABEL_PATTERN.matcher(label).matches()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid label=%s, expected %s".formatted(label, LABEL_PATTERN));
+    }
+  }
+
+  /** Starts a request for all columns that are not hidden, with a random label. */
+  public static Builder builder(Table table, String user) {
+    return new Builder(table, user);
+  }
+
+  /** Sets the components of a {@link LoadRequest}. */
+  public static final class Builder {
+    private final Table table;
+    private final String user;
+    private @Nullable String label;
+    private @Nullable List<ColumnDefinition> columns;
+    private boolean partial;
+    private List<String> partitionNames = List.of();
+    private ZoneId timeZone = ZoneOffset.UTC;
+    private boolean strict = true;
+    private Duration timeout = Duration.ofMinutes(10);
+    private boolean twoPhase;
+    private List<PartitionVersion> readVersions = List.of();
+
+    private Builder(Table table, String user) {
+      this.table = table;
+      this.user = user;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setLabel(String label) {
+      this.label = label;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setColumns(List<ColumnDefinition> columns) {
+      this.columns = columns;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setPartial(boolean partial) {
+      this.partial = partial;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setPartitionNames(List<String> partitionNames) {
+      this.partitionNames = partitionNames;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setTimeZone(ZoneId timeZone) {
+      this.timeZone = timeZone;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setStrict(boolean strict) {
+      this.strict = strict;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setTimeout(Duration timeout) {
+      this.timeout = timeout;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setTwoPhase(boolean twoPhase) {
+      this.twoPhase = twoPhase;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setReadVersions(List<PartitionVersion> readVersions) {
+      this.readVersions = readVersions;
+      return this;
+    }
+
+    public LoadRequest build() {
+      return new LoadRequest(
+          table,
+          user,
+          label == null ? UUID.randomUUID().toString() : label,
+          columns == null
+              ? table.definition().getColumnsList().stream()
+                  .filter(column -> !column.getHidden())
+                  .toList()
+              : columns,
+          partial,
+          partitionNames,
+          timeZone,
+          strict,
+          timeout,
+          new CommitOptions(twoPhase, readVersions));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.yardmaster.ingest;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.ingest.row.PartitionCreator;
+import io.yardmaster.ingest.row.PartitionRouter;
+import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.transaction.DirectCommitter;
+import io.yardmaster.ingest.transaction.LabelKey;
+import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.protocol.DeletePredicate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Loads rows and delete predicates, for Stream Load and for SQL. Thread-safe.
+ *
+ * <p>A load that fails with {@code OUTCOME_UNKNOWN} may still take effect. With any other code it
+ * never will (S5); {@code CONFLICT} means that one of its read versions is outdated.
+ */
+public final class LoadService {
+  private final TransactionContext context;
+  private final LoadCommitter committer;
+  private final RandomGenerator random;
+  private final PartitionCreator partitionCreator;
+  private final LoadMetrics metrics;
+  private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
+
+  /** {@code random} must be seeded differently in each process. */
+  public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
+    this.random = new Random(random.nextLong());
+    context = new TransactionContext(cluster, loop);
+    committer = new DirectCommitter(context);
+    metrics = new LoadMetrics(cluster.meterRegistry());
+    partitionCreator =
+        new PartitionCreator(
+            cluster, cluster.settings().get(IngestSettings.MAX_AUTOMATIC_PARTITIONS));
+  }
+
+  /** Starts a load, which the caller must close. */
+  public Load beginLoad(LoadRequest request) {
+    Instant now = Instant.ofEpochMilli(context.loop().currentTimeMillis());
+    RowConverter converter = new RowConverter(request, now);
+    PartitionRouter router = new PartitionRouter(request, converter.getSchema(), partitionCreator);
+    LabelKey label = new LabelKey(request.table().databaseId(), request.label());
+    activeLabels.add(label);
+    long startNanos = context.loop().nanoTime();
+    return new Load(
+        request,
+        createLabel(request),
+        converter,
+        router,
+        context,
+        committer,
+        (result, failure) -> {
+          activeLabels.remove(label);
+          metrics.recordLoad(context.loop().nanoTime() - startNanos, result, failure);
+        });
+  }
+
+  /** Deletes the rows of the given partitions that satisfy {@code predicate} (W5). */
+  public CompletableFuture<LoadResult> deleteRows(
+      LoadRequest request, List<Long> partitionIds, DeletePredicate predicate) {
+    WriteSchema schema = WriteSchema.ofAllColumns(request.table());
+    return new DirectCommitter(context)
+        .commitChunk(
+            schema,
+            new Chunk.Deletion(partitionIds, predicate),
+            createLabel(request),
+            request.commitOptions(),
+            context.createDeadline(request.timeout()));
+  }
+
+  /** Returns whether this coordinator is receiving or committing a load with the label. */
+  public boolean isLabelActive(long databaseId, String label) {
+    return activeLabels.contains(new LabelKey(databaseId, label));
+  }
+
+  private LoadLabel createLabel(LoadRequest request) {
+    return LoadLabel.newBuilder().setLabel(request.label()).setAttemptId(random.nextLong()).build();
+  }
+}

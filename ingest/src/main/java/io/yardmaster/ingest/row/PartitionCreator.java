@@ -1,0 +1,145 @@
+package io.yardmaster.ingest.row;
+
+import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Casts;
+import io.yardmaster.engine.type.Dates;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.type.Values;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.Literal;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Creates automatic partitions. A definition depends only on the key, so loads that race ask for
+ * the same partition, and replay creates it once. Thread-safe.
+ */
+public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
+  private static final DateTimeFormatter RANGE_NAME =
+      DateTimeFormatter.ofPattern("'p'uuuuMMddHHmmss", Locale.ROOT);
+  private static final Pattern NON_NAME_CHARACTERS = Pattern.compile("[^A-Za-z0-9]");
+  private static final int MAX_NAME_PREFIX_LENGTH = 32;
+
+  /** Blocks, and returns the table's partitions afterwards. */
+  PartitionIndex createPartitions(Table table, List<PartitionKey> keys) {
+    Partitioning partitioning = table.definition().getPartitioning();
+    List<DataType> types =
+        partitioning.getColumnIdsList().stream()
+            .map(
+                id -> table.definition().getColumns(table.getColumnIndex(id)).getColumn().getType())
+            .toList();
+    List<PartitionDefinition> definitions =
+        keys.stream()
+            .flatMap(
+                key ->
+                    partitioning.getKind() == Partitioning.Kind.LIST
+                        ? Stream.of(defineList(key, types))
+                        : defineRange(
+                            key.getValues(0), types.getFirst(), partitioning.getTimeUnit())
+                            .stream())
+            .distinct()
+            .toList();
+    if (definitions.isEmpty()) {
+      return table.partitions();
+    }
+    if (table.partitions().size() + definitions.size() > maxPartitionCount) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The load needs %d new partitions beside the %d of table '%s', which exceeds max_automatic_partitions=%d"
+              .formatted(
+                  definitions.size(), table.partitions().size(), table.name(), maxPartitionCount));
+    }
+    Command.AddPartitions.Builder command =
+        Command.AddPartitions.newBuilder()
+            .setTableId(table.id())
+            .addAllPartitions(definitions)
+            .setSkipExisting(true);
+    try {
+      Futures.await(
+          cluster.master().execute(Command.newBuilder().setAddPartitions(command).build()));
+    } catch (YardmasterException e) {
+      // Whatever became of the partitions, the load itself has certainly failed.
+      throw new YardmasterException(
+          e.getCode() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : e.getCode(),
+          "Cannot create automatic partitions: " + e.getMessage(),
+          e);
+    }
+    return cluster.metadata().getImage().catalog().getTable(table.id()).partitions();
+  }
+
+  private static PartitionDefinition defineList(PartitionKey key, List<DataType> types) {
+    StringBuilder text = new StringBuilder("p");
+    for (int index = 0; index < types.size(); index++) {
+      text.append(Values.fromLiteral(key.getValues(index), types.get(index)));
+    }
+    // The hash tells apart keys that differ only in characters that a name cannot have.
+    String name =
+        Ascii.truncate(NON_NAME_CHARACTERS.matcher(text).replaceAll(""), MAX_NAME_PREFIX_LENGTH, "")
+            + "_"
+            + Hashing.farmHashFingerprint64().hashBytes(key.toByteArray());
+    return PartitionDefinition.newBuilder().setName(name).addListKeys(key).build();
+  }
+
+  /** Returns nothing for NULL, which belongs to no period. */
+  private static Optional<PartitionDefinition> defineRange(
+      Literal key, DataType type, String unit) {
+    Object value = Values.fromLiteral(key, type);
+    if (value == null) {
+      return Optional.empty();
+    }
+    LocalDateTime time =
+        value instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) value;
+    LocalDateTime day = time.truncatedTo(ChronoUnit.DAYS);
+    TemporalUnit period =
+        unit.equals("quarter")
+            ? IsoFields.QUARTER_YEARS
+            : ChronoUnit.valueOf(unit.toUpperCase(Locale.ROOT) + "S");
+    LocalDateTime start =
+        switch (unit) {
+          case "year" -> day.withDayOfYear(1);
+          case "quarter" -> day.with(IsoFields.DAY_OF_QUARTER, 1);
+          case "month" -> day.withDayOfMonth(1);
+          case "week" -> day.with(DayOfWeek.MONDAY);
+          default -> time.truncatedTo(period);
+        };
+    LocalDateTime end = start.plus(1, period);
+    if (Dates.toMicros(start) < Dates.MIN_MICROS) {
+      return Optional.empty();
+    }
+    PartitionDefinition.Builder definition =
+        PartitionDefinition.newBuilder()
+            .setName(RANGE_NAME.format(start))
+            .setLowerBound(toKey(start, type));
+    if (Dates.toMicros(end) <= Dates.MAX_MICROS) {
+      definition.setUpperBound(toKey(end, type));
+    }
+    return Optional.of(definition.build());
+  }
+
+  private static PartitionKey toKey(LocalDateTime time, DataType type) {
+    return PartitionKey.newBuilder()
+        .addValues(Values.toLiteral(Casts.cast(time, Types.DATETIME, type), type))
+        .build();
+  }
+}

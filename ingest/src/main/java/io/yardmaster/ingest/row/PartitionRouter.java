@@ -1,0 +1,111 @@
+package io.yardmaster.ingest.row;
+
+import com.google.common.collect.Maps;
+import io.yardmaster.engine.type.Values;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.format.InvalidRowException;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.PartitionKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Finds the partition of each row of one load, and creates automatic partitions on the way. */
+public final class PartitionRouter {
+  private final PartitionCreator creator;
+  private final List<Integer> keyIndexes;
+
+  /** Empty if the load may write to every partition. */
+  private final LongSet allowedPartitionIds = new LongOpenHashSet(0);
+
+  private Table table;
+
+  public PartitionRouter(LoadRequest request, WriteSchema schema, PartitionCreator creator) {
+    this.creator = creator;
+    table = request.table();
+    keyIndexes = schema.findColumnIndexes(table.definition().getPartitioning().getColumnIdsList());
+    for (String name : request.partitionNames()) {
+      allowedPartitionIds.add(table.getPartition(name).id());
+    }
+  }
+
+  /** Returns the selected rows by partition id. Blocks while partitions are created. */
+  public Map<Long, Batch> routeRows(Batch rows, RowSelection selection) {
+    Batch keys = rows.selectColumns(keyIndexes);
+    if (table.definition().getPartitioning().getAutomatic() && allowedPartitionIds.isEmpty()) {
+      createMissingPartitions(keys, selection);
+    }
+    Map<Long, IntArrayList> rowsByPartition = new TreeMap<>();
+    Optional<PartitionIndex.Entry> partition = Optional.empty();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (!repeatsKey(keys, row)) {
+        partition = table.partitions().findByKey(createKey(keys, row));
+      }
+      if (!selection.isSelected(row)) {
+        continue;
+      }
+      if (partition.isEmpty()) {
+        selection.rejectRow(row, "the table has no partition for " + describeKey(keys, row));
+      } else if (!allowedPartitionIds.isEmpty()
+          && !allowedPartitionIds.contains(partition.get().id())) {
+        selection.rejectRow(
+            row,
+            "%s belongs to partition '%s', which is not among the load's partitions"
+                .formatted(describeKey(keys, row), partition.get().name()));
+      } else {
+        rowsByPartition.computeIfAbsent(partition.get().id(), _ -> new IntArrayList()).add(row);
+      }
+    }
+    return Maps.transformValues(
+        rowsByPartition, indexes -> rows.retainRows(indexes.elements(), indexes.size()));
+  }
+
+  private void createMissingPartitions(Batch keys, RowSelection selection) {
+    List<PartitionKey> missingKeys =
+        IntStream.range(0, keys.getRowCount())
+            .filter(selection::isSelected)
+            .mapToObj(row -> createKey(keys, row))
+            .filter(key -> table.partitions().findByKey(key).isEmpty())
+            .toList();
+    if (!missingKeys.isEmpty()) {
+      table = table.withPartitions(creator.createPartitions(table, missingKeys));
+    }
+  }
+
+  private static boolean repeatsKey(Batch keys, int row) {
+    boolean equal = row > 0;
+    for (int index = 0; equal && index < keys.getColumnCount(); index++) {
+      equal = keys.getColumn(index).isEqual(row, keys.getColumn(index), row - 1);
+    }
+    return equal;
+  }
+
+  private static PartitionKey createKey(Batch keys, int row) {
+    PartitionKey.Builder key = PartitionKey.newBuilder();
+    for (int index = 0; index < keys.getColumnCount(); index++) {
+      Vector column = keys.getColumn(index);
+      key.addValues(Values.toLiteral(column.getObject(row), column.getType()));
+    }
+    return key.build();
+  }
+
+  private String describeKey(Batch keys, int row) {
+    StringJoiner description = new StringJoiner(", ");
+    for (int index = 0; index < keys.getColumnCount(); index++) {
+      int columnId = table.definition().getPartitioning().getColumnIds(index);
+      String name = table.definition().getColumns(table.getColumnIndex(columnId)).getName();
+      description.add(name + "=" + keys.getColumn(index).getText(row));
+    }
+    return InvalidRowException.abbreviateText(description.toString());
+  }
+}

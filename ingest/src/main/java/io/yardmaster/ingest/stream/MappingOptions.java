@@ -1,0 +1,60 @@
+package io.yardmaster.ingest.stream;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The headers that say how input fields become table columns.
+ *
+ * @param columns empty if the fields are the table's columns
+ * @param hiddenColumns fields that follow the table's columns
+ * @param deleteCondition SQL that tells which rows delete their key
+ * @param sequenceField supplies the table's sequence column
+ */
+record MappingOptions(
+    List<ColumnItem> columns,
+    List<String> hiddenColumns,
+    Optional<String> whereCondition,
+    Optional<String> deleteCondition,
+    Optional<String> sequenceField,
+    boolean partial) {
+
+  private enum MergeType {
+    APPEND,
+    DELETE,
+    MERGE
+  }
+
+  private static final ImmutableMap<String, MergeType> MERGE_TYPES =
+      ImmutableMap.of(
+          "append", MergeType.APPEND, "delete", MergeType.DELETE, "merge", MergeType.MERGE);
+  private static final ImmutableMap<String, Boolean> PARTIAL_BY_UPDATE_MODE =
+      ImmutableMap.of("upsert", false, "update_fixed_columns", true);
+
+  static MappingOptions read(HeaderReader headers) {
+    List<ColumnItem> columns =
+        headers
+            .findValue("columns", "a list such as a,tmp,b=tmp*2", ColumnItem::parseList)
+            .orElse(List.of());
+    MergeType mergeType = headers.findChoice("merge_type", MERGE_TYPES).orElse(MergeType.APPEND);
+    Optional<String> deleteCondition = headers.findText("delete");
+    if (deleteCondition.isPresent() != (mergeType == MergeType.MERGE)) {
+      throw headers.createError("delete", "a condition with merge_type:MERGE, and none otherwise");
+    }
+    boolean partial =
+        headers
+            .findChoice("unique_key_update_mode", PARTIAL_BY_UPDATE_MODE)
+            .orElse(headers.isTrue("partial_columns"));
+    if (partial && columns.stream().allMatch(item -> item.expression() != null)) {
+      throw headers.createError("columns", "the fields of the partial update");
+    }
+    return new MappingOptions(
+        columns,
+        headers.getNames("hidden_columns"),
+        headers.findText("where"),
+        mergeType == MergeType.DELETE ? Optional.of("true") : deleteCondition,
+        headers.getNames("function_column.sequence_col").stream().findFirst(),
+        partial);
+  }
+}

@@ -1,0 +1,138 @@
+package io.yardmaster.ingest.stream;
+
+import com.google.common.base.Utf8;
+import io.yardmaster.engine.type.TextCodec;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.format.RowConsumer;
+import io.yardmaster.ingest.format.TextRow;
+import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.protocol.DataType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Collects the text rows of one Stream Load in batches, and passes each batch to the load. */
+final class RowBatcher implements RowConsumer {
+  private static final int MAX_BATCH_BYTES = 256 * 1024;
+
+  private final ColumnMapping mapping;
+  private final Load load;
+  private final StreamLoadOptions options;
+  private final RowReport report;
+  private final List<DataType> fieldTypes;
+  private final Instant startTime = Instant.now();
+  private final Map<Integer, Optional<String>> defaultsByField = new HashMap<>();
+  private final LongArrayList lineNumbers = new LongArrayList();
+  private BatchBuilder batch;
+  private long batchBytes;
+
+  RowBatcher(ColumnMapping mapping, Load load, StreamLoadOptions options, RowReport report) {
+    this.mapping = mapping;
+    this.load = load;
+    this.options = options;
+    this.report = report;
+    fieldTypes = Collections.nCopies(mapping.getFields().names().size(), Types.STRING);
+    batch = new BatchBuilder(fieldTypes);
+  }
+
+  @Override
+  public void acceptRow(long lineNumber, TextRow row) {
+    for (int field = 0; field < fieldTypes.size(); field++) {
+      String value = row.getValue(field);
+      if (value != null && !isStorable(value)) {
+        rejectRow(
+            lineNumber,
+            "column %s has a value of over %d bytes, or one with an unpaired surrogate"
+                .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES),
+            value);
+        return;
+      }
+    }
+    for (int field = 0; field < fieldTypes.size(); field++) {
+      String value =
+          row.isPresent(field)
+              ? row.getValue(field)
+              : defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
+      batch.getColumn(field).appendObject(value);
+      batchBytes += Long.BYTES + (value == null ? 0 : value.length());
+    }
+    batch.finishRows(1);
+    lineNumbers.add(lineNumber);
+    report.countRow();
+    if (batch.getRowCount() == Batch.TARGET_ROW_COUNT || batchBytes >= MAX_BATCH_BYTES) {
+      flushRows();
+      batch = new BatchBuilder(fieldTypes, lineNumbers.size());
+      batchBytes = 0;
+      lineNumbers.clear();
+      // Virtual threads are not preempted, so a large load would hold up the small ones.
+      LockSupport.parkNanos(1);
+    }
+  }
+
+  @Override
+  public void rejectRow(long lineNumber, String reason, String rowText) {
+    boolean endsLoad = options.maxFilterRatio() == 0;
+    if (endsLoad) {
+      flushRows(); // An earlier row may have the first error.
+    }
+    report.countRow();
+    report.recordRejection(lineNumber, reason, () -> rowText);
+    if (endsLoad) {
+      report.checkFilterRatio(0);
+    }
+  }
+
+  /** Passes the last rows on, and throws if too many rows were rejected. */
+  void finishRows() {
+    flushRows();
+    report.checkFilterRatio(options.maxFilterRatio());
+  }
+
+  private void flushRows() {
+    Batch rows = batch.build();
+    RowSelection selection =
+        new RowSelection(
+            (row, reason) ->
+                report.recordRejection(
+                    lineNumbers.getLong(row), reason, () -> describeRow(rows, row)));
+    report.countUnselected(mapping.appendRows(rows, selection, load));
+    if (options.maxFilterRatio() == 0) {
+      report.checkFilterRatio(0);
+    }
+  }
+
+  private Optional<String> findDefault(int field) {
+    return mapping
+        .findColumnOfField(field)
+        .flatMap(
+            column ->
+                Optional.ofNullable(RowConverter.getDefault(column, startTime, options.timeZone()))
+                    .map(value -> TextCodec.format(value, column.getColumn().getType())));
+  }
+
+  private static boolean isStorable(String value) {
+    try {
+      return Utf8.encodedLength(value) <= Types.MAX_STRING_BYTES;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private static String describeRow(Batch rows, int row) {
+    return IntStream.range(0, rows.getColumnCount())
+        .mapToObj(field -> Objects.toString(rows.getColumn(field).getText(row), "\\N"))
+        .collect(Collectors.joining(", ", "[", "]"));
+  }
+}

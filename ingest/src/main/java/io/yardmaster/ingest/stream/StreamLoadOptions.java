@@ -1,0 +1,95 @@
+package io.yardmaster.ingest.stream;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Doubles;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.format.Compression;
+import io.yardmaster.ingest.format.InputFormat;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The headers of one Stream Load, apart from its label. */
+record StreamLoadOptions(
+    InputFormat format,
+    Compression compression,
+    MappingOptions mapping,
+    List<String> partitionNames,
+    double maxFilterRatio,
+    boolean strict,
+    ZoneId timeZone,
+    Duration timeout,
+    boolean twoPhase) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Flink keeps a two-phase load open for a whole checkpoint interval. */
+  private static final Duration DEFAULT_TWO_PHASE_TIMEOUT = Duration.ofDays(3);
+
+  /** Headers of Doris and StarRocks that would change the result, so they must not be ignored. */
+  private static final ImmutableList<String> UNSUPPORTED_HEADERS =
+      ImmutableList.of(
+          "compression",
+          "empty_field_as_null",
+          "merge_condition",
+          "negative",
+          "partial_update",
+          "partition",
+          "row_delimiter",
+          "skip_header",
+          "sql",
+          "temporary_partitions",
+          "trim_space");
+
+  /** Every mode behaves alike: the reply comes once the load is visible, and labels are kept. */
+  private static final ImmutableList<String> GROUP_COMMIT_MODES =
+      ImmutableList.of("off_mode", "sync_mode", "async_mode");
+
+  static StreamLoadOptions read(HeaderReader headers, ZoneId defaultTimeZone) {
+    checkSupported(headers);
+    double maxFilterRatio =
+        headers.findValue("max_filter_ratio", "a number", Doubles::tryParse).orElse(0.0);
+    if (!(maxFilterRatio >= 0 && maxFilterRatio <= 1)) {
+      throw headers.createError("max_filter_ratio", "a number from 0 to 1");
+    }
+    boolean twoPhase = headers.isTrue("two_phase_commit");
+    FormatHeaders formatHeaders = new FormatHeaders(headers);
+    return new StreamLoadOptions(
+        formatHeaders.readFormat(),
+        formatHeaders.readCompression(),
+        MappingOptions.read(headers),
+        headers.getNames("partitions"),
+        maxFilterRatio,
+        headers.findFlag("strict_mode").orElse(true),
+        headers
+            .findValue(
+                "timezone", "a zone such as Europe/Dublin or +08:00", StreamLoadOptions::parseZone)
+            .orElse(defaultTimeZone),
+        headers
+            .findInteger("timeout", 1)
+            .map(Duration::ofSeconds)
+            .orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
+        twoPhase);
+  }
+
+  private static void checkSupported(HeaderReader headers) {
+    for (String name : UNSUPPORTED_HEADERS) {
+      if (headers.findText(name).filter(value -> !value.equalsIgnoreCase("false")).isPresent()) {
+        throw new YardmasterException(
+            ErrorCode.NOT_SUPPORTED, "The header %s is not supported".formatted(name));
+      }
+    }
+    headers.checkChoice("group_commit", GROUP_COMMIT_MODES);
+    headers.checkChoice("partial_update_new_key_behavior", List.of("append"));
+  }
+
+  private static @Nullable ZoneId parseZone(String text) {
+    try {
+      return ZoneId.of(text);
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+}

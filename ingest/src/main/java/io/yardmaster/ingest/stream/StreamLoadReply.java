@@ -1,0 +1,149 @@
+package io.yardmaster.ingest.stream;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.Separators;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of one Stream Load.
+ *
+ * @param byteCount the bytes read, after decompression
+ */
+public record StreamLoadReply(
+    String label,
+    String comment,
+    boolean twoPhase,
+    Outcome outcome,
+    RowReport rows,
+    long byteCount,
+    Timing timing) {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** Doris's layout, because shell scripts search a reply for {@code "Status": "Success"}. */
+  private static final DefaultPrettyPrinter PRINTER =
+      new DefaultPrettyPrinter(
+              Separators.createDefaultInstance()
+                  .withObjectFieldValueSpacing(Separators.Spacing.AFTER))
+          .withObjectIndenter(new DefaultIndenter("    ", "\n"));
+
+  /** After these the same request can succeed, so the client should send it again. */
+  private static final ImmutableSet<ErrorCode> RETRYABLE_CODES =
+      Sets.immutableEnumSet(
+          ErrorCode.OVERLOADED,
+          ErrorCode.TIMEOUT,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.REPLICA_UNAVAILABLE,
+          ErrorCode.TRANSACTION_ABORTED,
+          ErrorCode.OUTCOME_UNKNOWN);
+
+  /** Either a result or a failure. */
+  public sealed interface Outcome {}
+
+  record Finished(LoadResult result) implements Outcome {}
+
+  record Failed(YardmasterException failure) implements Outcome {}
+
+  /** The time before the first byte was read, while rows were read, and after the last one. */
+  public record Timing(long beginMillis, long readMillis, long commitMillis) {}
+
+  /** Returns whether the load may or may not take effect, which is an HTTP 503 (S5). */
+  public boolean isOutcomeUnknown() {
+    return outcome instanceof Failed(YardmasterException failure)
+        && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  public boolean isRetryable() {
+    return outcome instanceof Failed(YardmasterException failure)
+        && RETRYABLE_CODES.contains(failure.getCode());
+  }
+
+  /** Returns Doris's reply, with the added fields ErrorCode and Retryable after a failure. */
+  public byte[] toJson(@Nullable String errorUrl) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(640);
+    try (JsonGenerator json =
+        JSON.createGenerator(output).setPrettyPrinter(PRINTER.createInstance())) {
+      json.writeStartObject();
+      json.writeNumberField(
+          "TxnId", outcome instanceof Finished(LoadResult result) ? result.txnId() : -1);
+      json.writeStringField("Label", label);
+      json.writeStringField("Comment", comment);
+      json.writeStringField("TwoPhaseCommit", String.valueOf(twoPhase));
+      writeStatus(json);
+      writeStatistics(json);
+      if (errorUrl != null) {
+        json.writeStringField("ErrorURL", errorUrl);
+      }
+      json.writeEndObject();
+      json.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private void writeStatus(JsonGenerator json) throws IOException {
+    switch (outcome) {
+      case Failed(YardmasterException failure) -> {
+        json.writeStringField("Status", isOutcomeUnknown() ? "Unknown" : "Fail");
+        json.writeStringField(
+            "Message",
+            failure.getMessage() + (isOutcomeUnknown() ? ". Retry with the same label." : ""));
+        json.writeStringField("ErrorCode", failure.getCode().name());
+        json.writeBooleanField("Retryable", isRetryable());
+      }
+      case Finished(LoadResult result) when result.duplicate() -> {
+        json.writeStringField("Status", "Label Already Exists");
+        json.writeStringField(
+            "ExistingJobStatus",
+            switch (result.state()) {
+              case VISIBLE -> "FINISHED";
+              case PRECOMMITTED -> "PRECOMMITTED";
+              default -> "RUNNING";
+            });
+        // The Flink connector takes the txn_id from this text.
+        json.writeStringField(
+            "Message",
+            "Label [%s] has already been used, relate to txn [%d], status [%s]."
+                .formatted(label, result.txnId(), result.state()));
+      }
+      case Finished(LoadResult result) when result.state() == TransactionState.COMMITTED -> {
+        json.writeStringField("Status", "Publish Timeout");
+        json.writeStringField("Message", "The load is committed and will become visible.");
+      }
+      case Finished _ -> {
+        json.writeStringField("Status", "Success");
+        json.writeStringField("Message", "OK");
+      }
+    }
+  }
+
+  private void writeStatistics(JsonGenerator json) throws IOException {
+    boolean loaded = outcome instanceof Finished(LoadResult result) && !result.duplicate();
+    json.writeNumberField("NumberTotalRows", rows.getTotalCount());
+    json.writeNumberField("NumberLoadedRows", loaded ? rows.getValidCount() : 0);
+    json.writeNumberField("NumberFilteredRows", rows.getFilteredCount());
+    json.writeNumberField("NumberUnselectedRows", rows.getUnselectedCount());
+    json.writeNumberField("LoadBytes", byteCount);
+    json.writeNumberField(
+        "LoadTimeMs", timing.beginMillis() + timing.readMillis() + timing.commitMillis());
+    // A txn_id is leased in advance. Receiving, parsing and routing the rows are one step.
+    json.writeNumberField("BeginTxnTimeMs", 0);
+    json.writeNumberField("StreamLoadPutTimeMs", timing.beginMillis());
+    json.writeNumberField("ReadDataTimeMs", timing.readMillis());
+    json.writeNumberField("WriteDataTimeMs", timing.readMillis());
+    json.writeNumberField("ReceiveDataTimeMs", timing.readMillis());
+    json.writeNumberField("CommitAndPublishTimeMs", timing.commitMillis());
+  }
+}

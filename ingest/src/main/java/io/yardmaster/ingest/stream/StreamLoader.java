@@ -1,0 +1,143 @@
+package io.yardmaster.ingest.stream;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.CountingInputStream;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.RowConsumer;
+import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
+import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
+import io.yardmaster.ingest.stream.StreamLoadReply.Timing;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs Stream Loads. Thread-safe.
+ *
+ * @param defaultTimeZone applies without the header timezone
+ */
+public record StreamLoader(
+    MetadataView metadata, LoadService loads, ExpressionBinder binder, ZoneId defaultTimeZone) {
+  private static final Logger logger = LoggerFactory.getLogger(StreamLoader.class);
+
+  /** Blocks until the body is read or the load has failed. The future never fails. */
+  public CompletableFuture<StreamLoadReply> runLoad(StreamLoadRequest request) {
+    Execution execution = new Execution(this, request);
+    CompletableFuture<LoadResult> result;
+    try {
+      result = execution.loadBody();
+    } catch (IOException e) {
+      String cause = Objects.requireNonNullElse(e.getMessage(), "it ends early");
+      result =
+          CompletableFuture.failedFuture(
+              new YardmasterException(ErrorCode.INVALID_DATA, "Cannot read the body: " + cause, e));
+    } catch (EngineException e) {
+      result =
+          CompletableFuture.failedFuture(
+              new YardmasterException(
+                  ErrorCode.EVALUATION_ERROR,
+                  "A header's expression failed: " + e.getMessage(),
+                  e));
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    return result.handle(execution::createReply);
+  }
+
+  private static final class Execution {
+    private final StreamLoader loader;
+    private final StreamLoadRequest request;
+    private final HeaderReader headers;
+    private final String label;
+    private final RowReport report = new RowReport();
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private long beginMillis;
+    private long readMillis;
+    private long byteCount;
+
+    Execution(StreamLoader loader, StreamLoadRequest request) {
+      this.loader = loader;
+      this.request = request;
+      headers = new HeaderReader(request.headers());
+      label = headers.findText("label").orElseGet(() -> UUID.randomUUID().toString());
+    }
+
+    CompletableFuture<LoadResult> loadBody() throws IOException {
+      // Without the barrier, a load that follows DDL on another coordinator could go to the table
+      // that was just replaced, or drop the column that was just added.
+      MetadataImage image = Futures.await(loader.metadata.awaitReadBarrier());
+      request.privilegeCheck().accept(image);
+      StreamLoadOptions options = StreamLoadOptions.read(headers, loader.defaultTimeZone);
+      Table table = image.catalog().getTable(request.database(), request.table());
+      ColumnMapping mapping = new ColumnMapping(table, options, loader.binder);
+      LoadRequest loadRequest =
+          LoadRequest.builder(table, request.user())
+              .setLabel(label)
+              .setColumns(mapping.getColumns())
+              .setPartial(options.mapping().partial())
+              .setPartitionNames(options.partitionNames())
+              .setTimeZone(options.timeZone())
+              .setStrict(options.strict())
+              .setTimeout(options.timeout())
+              .setTwoPhase(options.twoPhase())
+              .build();
+      try (Load load = loader.loads.beginLoad(loadRequest)) {
+        beginMillis = stopwatch.elapsed().toMillis();
+        Optional<CompletableFuture<LoadResult>> earlierResult = load.endIfLabelTaken();
+        if (earlierResult.isPresent()) {
+          return earlierResult.get();
+        }
+        RowBatcher batcher = new RowBatcher(mapping, load, options, report);
+        readRows(options, mapping.getFields(), batcher);
+        batcher.finishRows();
+        readMillis = stopwatch.elapsed().toMillis() - beginMillis;
+        return load.commit();
+      }
+    }
+
+    private void readRows(StreamLoadOptions options, InputFields fields, RowConsumer consumer)
+        throws IOException {
+      request.bodyTimeoutSetter().accept(options.timeout());
+      CountingInputStream input =
+          new CountingInputStream(options.compression().decompressStream(request.body()));
+      try (input) {
+        options.format().readRows(input, fields, consumer);
+      } finally {
+        byteCount = input.getCount();
+      }
+    }
+
+    StreamLoadReply createReply(LoadResult result, @Nullable Throwable thrown) {
+      YardmasterException failure = thrown == null ? null : YardmasterException.from(thrown);
+      if (failure != null && failure.getCode() == ErrorCode.INTERNAL_ERROR) {
+        logger.error("Stream Load with label={} failed", label, failure);
+      }
+      return new StreamLoadReply(
+          label,
+          headers.findText("comment").orElse(""),
+          headers.findText("two_phase_commit").filter("true"::equalsIgnoreCase).isPresent(),
+          failure == null ? new Finished(result) : new Failed(failure),
+          report,
+          byteCount,
+          new Timing(
+              beginMillis, readMillis, stopwatch.elapsed().toMillis() - beginMillis - readMillis));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.yardmaster.ingest.stream;
+
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.MasterClient;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The second phase of two-phase loads. Connectors match the messages with patterns, so their
+ * wording is part of the contract. Repeating a finished operation succeeds. Thread-safe.
+ */
+public final class TwoPhaseCommit {
+  /** Whether the transaction is in the requested state now. */
+  public record Result(boolean success, String message, TransactionState state) {}
+
+  private final MasterClient master;
+  private final Duration commitTimeout;
+  private final Duration publishTimeout;
+
+  public TwoPhaseCommit(ClusterContext cluster) {
+    master = cluster.master();
+    commitTimeout = cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT);
+    publishTimeout = cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT);
+  }
+
+  /** Commits, and waits up to the publish timeout until the rows are visible. */
+  public CompletableFuture<Result> commitTransaction(TransactionStatus before) {
+    long txnId = before.getTxnId();
+    String outcome =
+        before.getState() == TransactionState.PRECOMMITTED
+            ? "commit successfully."
+            : "is already %s, not pre-committed.".formatted(before.getState());
+    return master
+        .commitPrecommitted(txnId, commitTimeout)
+        .thenCompose(
+            status ->
+                status.getState() == TransactionState.ABORTED
+                    ? CompletableFuture.completedFuture(describeEarlierAbort(false, status))
+                    : master
+                        .awaitVisible(txnId, publishTimeout)
+                        .thenApply(
+                            visible ->
+                                createResult(
+                                    true,
+                                    txnId,
+                                    outcome,
+                                    visible ? TransactionState.VISIBLE : status.getState())));
+  }
+
+  public CompletableFuture<Result> abortTransaction(TransactionStatus before, String user) {
+    if (before.getState() == TransactionState.ABORTED) {
+      return CompletableFuture.completedFuture(describeEarlierAbort(true, before));
+    }
+    long txnId = before.getTxnId();
+    return master
+        .abort(
+            Abort.newBuilder().setTxnId(txnId).setReason("requested by user " + user).build(),
+            commitTimeout)
+        .thenApply(TransactionStatus::getState)
+        .thenApply(
+            state ->
+                state == TransactionState.ABORTED
+                    ? createResult(true, txnId, "abort successfully.", state)
+                    : createResult(
+                        false, txnId, "is already %s, could not abort.".formatted(state), state));
+  }
+
+  private static Result describeEarlierAbort(boolean success, TransactionStatus status) {
+    return createResult(
+        success,
+        status.getTxnId(),
+        "is already aborted. abort reason: " + status.getAbortReason(),
+        status.getState());
+  }
+
+  private static Result createResult(
+      boolean success, long txnId, String outcome, TransactionState state) {
+    return new Result(success, "transaction [%d] %s".formatted(txnId, outcome), state);
+  }
+}

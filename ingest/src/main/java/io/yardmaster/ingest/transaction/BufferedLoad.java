@@ -1,0 +1,24 @@
+package io.yardmaster.ingest.transaction;
+
+import io.yardmaster.metadata.proto.LoadLabel;
+import java.util.Set;
+
+/**
+ * A load whose rows are all in memory, so that they can be written again under another txn_id.
+ *
+ * @param deadlineNanos the event loop's time by which the commit must be decided
+ */
+public record BufferedLoad(
+    WriteSchema schema,
+    PartitionedRows rows,
+    LoadLabel label,
+    CommitOptions options,
+    long deadlineNanos) {
+  public Set<Long> getPartitionIds() {
+    return rows.batches().keySet();
+  }
+
+  public LabelKey getLabelKey() {
+    return new LabelKey(schema.databaseId(), label.getLabel());
+  }
+}

@@ -1,0 +1,77 @@
+package io.yardmaster.ingest.transaction;
+
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.BucketHash;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.DeletePredicate;
+import io.yardmaster.protocol.WriteItem;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction sends to its tablets in one step. Immutable. */
+public sealed interface Chunk {
+  Collection<Long> partitionIds();
+
+  /** Sets the item's content for one tablet, if the chunk has any. */
+  void setContent(long partitionId, int bucket, WriteItem.Builder item);
+
+  /** A delete predicate for every tablet of the partitions. It is its transaction's only chunk. */
+  record Deletion(List<Long> partitionIds, DeletePredicate predicate) implements Chunk {
+    @Override
+    public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
+      item.setDeletePredicate(predicate);
+    }
+  }
+
+  /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
+  record Rows(Map<Long, @Nullable ColumnBatch[]> batches) implements Chunk {
+    /**
+     * Assigns rows to buckets (W7), on any thread.
+     *
+     * @param sequenceNumber selects the bucket in a randomly distributed table
+     */
+    static Rows encode(
+        WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
+      List<Integer> keyIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
+      Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
+      for (Map.Entry<Long, Batch> entry : rows.batches().entrySet()) {
+        Batch batch = entry.getValue();
+        int bucketCount = image.getPartition(entry.getKey()).layout().getBucketCount();
+        @Nullable ColumnBatch[] encoded = new ColumnBatch[bucketCount];
+        if (keyIndexes.isEmpty()) {
+          encoded[Math.floorMod(sequenceNumber, bucketCount)] = BatchCodec.encode(batch);
+        } else {
+          int[] buckets = BucketHash.getBuckets(batch.selectColumns(keyIndexes), bucketCount);
+          int[][] rowsByBucket = BucketHash.groupRows(buckets, bucketCount);
+          for (int bucket = 0; bucket < bucketCount; bucket++) {
+            int[] bucketRows = rowsByBucket[bucket];
+            if (bucketRows.length > 0) {
+              encoded[bucket] = BatchCodec.encode(batch.retainRows(bucketRows, bucketRows.length));
+            }
+          }
+        }
+        batches.put(entry.getKey(), encoded);
+      }
+      return new Rows(batches);
+    }
+
+    @Override
+    public Collection<Long> partitionIds() {
+      return batches.keySet();
+    }
+
+    @Override
+    public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
+      @Nullable ColumnBatch[] encoded = batches.get(partitionId);
+      ColumnBatch batch = encoded == null ? null : encoded[bucket];
+      if (batch != null) {
+        item.setBatch(batch);
+      }
+    }
+  }
+}

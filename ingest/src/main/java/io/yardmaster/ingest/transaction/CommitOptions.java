@@ -1,0 +1,14 @@
+package io.yardmaster.ingest.transaction;
+
+import io.yardmaster.protocol.PartitionVersion;
+import java.util.List;
+
+/**
+ * How a transaction ends.
+ *
+ * @param twoPhase whether it is only pre-committed
+ * @param readVersions it is refused if one of these partitions has a later version (S4)
+ */
+public record CommitOptions(boolean twoPhase, List<PartitionVersion> readVersions) {
+  public static final CommitOptions UNCONDITIONAL = new CommitOptions(false, List.of());
+}

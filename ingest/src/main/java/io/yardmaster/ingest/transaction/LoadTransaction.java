@@ -1,0 +1,162 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.common.collect.Comparators;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One txn_id from its allocation to the journal's decision. A failure before the commit is sent
+ * aborts it; after that only the journal can decide (S5).
+ */
+final class LoadTransaction {
+  /** A commit that is sent just before its deadline would end as an unknown outcome. */
+  private static final Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration ABORT_TIMEOUT = Duration.ofHours(1);
+
+  private final TransactionContext context;
+  private final WriteSchema schema;
+  private final long txnId;
+  private final ReplicaWriter writer;
+  private boolean ended;
+
+  private LoadTransaction(TransactionContext context, WriteSchema schema, long txnId) {
+    this.context = context;
+    this.schema = schema;
+    this.txnId = txnId;
+    writer = new ReplicaWriter(context, txnId, schema);
+  }
+
+  /** Can be called on any thread. */
+  static CompletableFuture<LoadTransaction> begin(TransactionContext context, WriteSchema schema) {
+    return context
+        .cluster()
+        .master()
+        .allocateTxnId()
+        .thenApplyAsync(txnId -> new LoadTransaction(context, schema, txnId), context.loop());
+  }
+
+  /** Writes a chunk other than the last. */
+  CompletableFuture<Void> writeChunk(Chunk chunk, long deadlineNanos) {
+    return abortOnFailure(sendChunk(chunk, /* last= */ false, deadlineNanos));
+  }
+
+  /** Writes the last chunk and commits. */
+  CompletableFuture<CommitDecision> commit(
+      Chunk lastChunk, List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
+    return abortOnFailure(
+        sendChunk(lastChunk, /* last= */ true, deadlineNanos)
+            .thenCompose(_ -> sendCommit(labels, options, deadlineNanos)));
+  }
+
+  /** Has no effect once the commit has been sent. */
+  void abort(String reason) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    writer.close();
+    if (!writer.getNodeIds().isEmpty()) {
+      sendAbort(reason);
+    }
+  }
+
+  /** The rowsets stay until the journal has the abort, so the call outlasts a long outage. */
+  private void sendAbort(String reason) {
+    Abort abort =
+        Abort.newBuilder()
+            .setTxnId(txnId)
+            .setReason(reason)
+            .addAllNodeIds(writer.getNodeIds())
+            .build();
+    context.cluster().master().abort(abort, ABORT_TIMEOUT);
+  }
+
+  private <T> CompletableFuture<T> abortOnFailure(CompletableFuture<T> step) {
+    return step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            context.loop().execute(() -> abort(YardmasterException.from(failure).getMessage()));
+          }
+        });
+  }
+
+  private CompletableFuture<Void> sendChunk(Chunk chunk, boolean last, long deadlineNanos) {
+    return awaitReplicas(chunk.partitionIds(), deadlineNanos)
+        .thenCompose(
+            _ -> {
+              context.guard().checkPartitions(chunk.partitionIds());
+              return writer.writeChunk(chunk, last, deadlineNanos);
+            });
+  }
+
+  /** A partition is in the image a moment before the nodes have created its replicas. */
+  private CompletableFuture<?> awaitReplicas(Collection<Long> partitionIds, long deadlineNanos) {
+    Predicate<MetadataImage> hasReplicas =
+        image ->
+            partitionIds.stream()
+                .map(image.partitions()::get)
+                .allMatch(partition -> partition == null || partition.created());
+    if (hasReplicas.test(context.getImage())) {
+      return CompletableFuture.allOf();
+    }
+    return context
+        .cluster()
+        .metadata()
+        .awaitImage(hasReplicas, context.getRemainingTime(deadlineNanos))
+        .thenApplyAsync(image -> image, context.loop());
+  }
+
+  private CompletableFuture<CommitDecision> sendCommit(
+      List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
+    context.guard().checkPartitions(writer.getPartitionIds());
+    Commit commit =
+        Commit.newBuilder()
+            .setTxnId(txnId)
+            .setTableId(schema.tableId())
+            .addAllLabels(labels)
+            .addAllPartitions(writer.getPartitionWrites())
+            .setStaged(writer.getStagedReplicas())
+            .setPrecommitTimeoutMillis(
+                options.twoPhase() ? Math.max(1, context.precommitTimeout().toMillis()) : 0)
+            .addAllReadVersions(options.readVersions())
+            .build();
+    ended = true;
+    return context
+        .cluster()
+        .master()
+        .commit(
+            commit, Comparators.max(context.getRemainingTime(deadlineNanos), MIN_COMMIT_TIMEOUT))
+        .handleAsync(this::handleOutcome, context.loop());
+  }
+
+  private CommitDecision handleOutcome(Outcome outcome, @Nullable Throwable failure) {
+    if (failure != null) {
+      // Whichever record comes first decides; without either, the rowsets would stay staged.
+      sendAbort("the commit timed out");
+      throw new YardmasterException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The outcome of txnId=%d is unknown: %s"
+              .formatted(txnId, YardmasterException.from(failure).getMessage()),
+          failure);
+    }
+    if (outcome.getTransaction().getState() == TransactionState.ABORTED) {
+      writer.close();
+    } else {
+      context.guard().recordCommit(outcome.getTransaction().getPartitionsList());
+    }
+    return new CommitDecision(context, outcome);
+  }
+}

@@ -1,0 +1,116 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.client.ClusterHealth;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Refuses loads that could not become visible now. Once committed, such a load would tie its other
+ * partitions to the stuck one, because a transaction becomes visible in all of them at once (S6).
+ */
+public final class PartitionGuard {
+  /** Longer than a failover, during which every partition pauses. */
+  private static final Duration STUCK_THRESHOLD = Duration.ofSeconds(5);
+
+  private static final int MAX_TRACKED_PARTITIONS = 10_000;
+
+  /** When a partition was first seen with an unpublished commit above {@code visibleVersion}. */
+  private record Backlog(long epoch, long visibleVersion, long startNanos) {}
+
+  private final MetadataView metadata;
+  private final ClusterHealth health;
+  private final EventLoop loop;
+  private final SequencedMap<Long, Backlog> backlogs = new LinkedHashMap<>();
+
+  PartitionGuard(MetadataView metadata, ClusterHealth health, EventLoop loop) {
+    this.metadata = metadata;
+    this.health = health;
+    this.loop = loop;
+  }
+
+  /** Throws if a partition is dropped or stuck, or if one of its tablets lacks a live majority. */
+  public void checkPartitions(Collection<Long> partitionIds) {
+    MetadataImage image = metadata.getImage();
+    for (long partitionId : partitionIds) {
+      Partition partition = image.partitions().get(partitionId);
+      if (partition == null || image.catalog().recycleBin().containsKey(partitionId)) {
+        throw new YardmasterException(
+            ErrorCode.TRANSACTION_ABORTED,
+            "partitionId=%d was dropped or truncated during the load".formatted(partitionId));
+      }
+      checkMajorities(partition);
+      checkProgress(partition, image.epoch());
+    }
+  }
+
+  /** Starts the clock for partitions that have just got a version. */
+  void recordCommit(List<PartitionWrite> writes) {
+    MetadataImage image = metadata.getImage();
+    for (PartitionWrite write : writes) {
+      Partition partition = image.partitions().get(write.getPartitionId());
+      if (partition != null && partition.visibleVersion() < write.getVersion()) {
+        trackBacklog(partition, image.epoch());
+      }
+    }
+  }
+
+  private void checkMajorities(Partition partition) {
+    TabletLayout layout = partition.layout();
+    IntPredicate isAlive = slot -> health.isNodeAlive(layout.getNodeId(slot));
+    for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      if (!layout.hasMajority(bucket, isAlive)) {
+        throw new YardmasterException(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            "tabletId=%d of partition '%s' has no majority of %d live replicas"
+                .formatted(
+                    layout.getTabletId(bucket),
+                    partition.definition().getName(),
+                    layout.getMajority(bucket)));
+      }
+    }
+  }
+
+  private void checkProgress(Partition partition, long epoch) {
+    if (partition.committedVersion() == partition.visibleVersion()) {
+      return;
+    }
+    if (loop.nanoTime() - trackBacklog(partition, epoch).startNanos() > STUCK_THRESHOLD.toNanos()) {
+      throw new YardmasterException(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "Partition '%s' has stayed at visibleVersion=%d for over %d s, with committedVersion=%d"
+              .formatted(
+                  partition.definition().getName(),
+                  partition.visibleVersion(),
+                  STUCK_THRESHOLD.toSeconds(),
+                  partition.committedVersion()));
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private Backlog trackBacklog(Partition partition, long epoch) {
+    Backlog backlog = backlogs.get(partition.id());
+    if (backlog == null
+        || backlog.epoch() != epoch
+        || backlog.visibleVersion() != partition.visibleVersion()) {
+      backlog = new Backlog(epoch, partition.visibleVersion(), loop.nanoTime());
+    }
+    backlogs.putLast(partition.id(), backlog);
+    if (backlogs.size() > MAX_TRACKED_PARTITIONS) {
+      backlogs.pollFirstEntry();
+    }
+    return backlog;
+  }
+}

@@ -1,0 +1,262 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.StagedReplicas;
+import io.yardmaster.protocol.WriteItem;
+import io.yardmaster.protocol.WriteRowsRequest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Writes one transaction to every replica of its partitions. It proceeds on a majority per tablet
+ * and finishes the other replicas in the background, so a slow node costs neither latency nor a
+ * clone.
+ */
+final class ReplicaWriter {
+  /** How many chunks a live node may fall behind before a streaming load waits for it. */
+  static final int MAX_LAG_CHUNKS = 4;
+
+  /** Only failures wait for this timer: replies drive the normal path. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** Empty items keep the rowsets of an idle streaming load open (W3). */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
+
+  /** Beyond either limit a slow replica is left to repair. */
+  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final long MAX_BACKGROUND_BYTES = 32 << 20;
+
+  private final TransactionContext context;
+  private final WriteRowsRequest requestTemplate;
+  private final SortedMap<Long, List<TabletWrite>> tabletsByPartition = new TreeMap<>();
+  private final List<TabletWrite> tablets = new ArrayList<>();
+  private final Map<Long, NodeWriter> nodes = new LinkedHashMap<>();
+  private EventLoop.Cancellable timer;
+  private CompletableFuture<Void> chunkWritten = CompletableFuture.allOf();
+
+  /** The tablets before this index have a majority for the current chunk. */
+  private int writtenTabletCount;
+
+  private int chunkCount;
+  private long deadlineNanos;
+  private long keepAliveNanos;
+  private boolean sealed;
+  private long backgroundBytes;
+
+  ReplicaWriter(TransactionContext context, long txnId, WriteSchema schema) {
+    this.context = context;
+    requestTemplate =
+        WriteRowsRequest.newBuilder()
+            .setTxnId(txnId)
+            .addAllColumns(schema.columns())
+            .setPartial(schema.partial())
+            .build();
+    keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
+    timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
+  }
+
+  /**
+   * Sends a chunk, after the previous one's future has completed normally.
+   *
+   * @param last stages a rowset, if only an empty one, on every tablet of every written partition
+   * @return completes when a majority of each tablet's voting replicas has everything so far
+   */
+  CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
+    MetadataImage image = context.getImage();
+    for (long partitionId : chunk.partitionIds()) {
+      tabletsByPartition.computeIfAbsent(partitionId, id -> addTablets(image.getPartition(id)));
+    }
+    this.deadlineNanos = deadlineNanos;
+    sealed = last;
+    chunkCount++;
+    chunkWritten = new CompletableFuture<>();
+    sendChunk(chunk, _ -> last);
+    handleProgress(/* replicaFailed= */ true);
+    return chunkWritten;
+  }
+
+  /** Stops all writes, and the timer. */
+  void close() {
+    timer.cancel();
+    for (NodeWriter node : nodes.values()) {
+      if (!node.isIdle()) {
+        node.stopWriting("no reply before the timeout");
+      }
+    }
+    context.backgroundBytes().addAndGet(-backgroundBytes);
+    backgroundBytes = 0;
+  }
+
+  Set<Long> getNodeIds() {
+    return nodes.keySet();
+  }
+
+  Set<Long> getPartitionIds() {
+    return tabletsByPartition.keySet();
+  }
+
+  List<PartitionWrite> getPartitionWrites() {
+    List<PartitionWrite> writes = new ArrayList<>();
+    tabletsByPartition.forEach(
+        (partitionId, partitionTablets) ->
+            writes.add(
+                PartitionWrite.newBuilder()
+                    .setPartitionId(partitionId)
+                    .setRowCount(
+                        partitionTablets.stream().mapToLong(TabletWrite::getRowCount).sum())
+                    .build()));
+    return writes;
+  }
+
+  /**
+   * Returns the evidence for the commit, relative to the current image: its id limit must cover
+   * partitions created during the load, so replicas added during the load are excluded one by one.
+   */
+  StagedReplicas getStagedReplicas() {
+    MetadataImage image = context.getImage();
+    StagedReplicas.Builder evidence = StagedReplicas.newBuilder().setReplicaIdLimit(image.nextId());
+    LongSet listedNodeIds = new LongOpenHashSet(nodes.size());
+    for (Map.Entry<Long, NodeWriter> node : nodes.entrySet()) {
+      long nodeId = node.getKey();
+      ByteString incarnationId = node.getValue().getIncarnationId();
+      if (!incarnationId.isEmpty()) {
+        listedNodeIds.add(nodeId);
+        evidence
+            .addNodeIds(nodeId)
+            .addIncarnationHashes(StagedEvidence.hashIncarnation(incarnationId));
+      }
+    }
+    LongSet stagedReplicaIds = getStagedReplicaIds();
+    for (long partitionId : getPartitionIds()) {
+      TabletLayout layout = image.getPartition(partitionId).layout();
+      for (int slot = 0; slot < layout.getSlotCount(); slot++) {
+        if (listedNodeIds.contains(layout.getNodeId(slot))
+            && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
+          evidence.addExcludedReplicaIds(layout.getReplicaId(slot));
+        }
+      }
+    }
+    return evidence.build();
+  }
+
+  private LongSet getStagedReplicaIds() {
+    LongSet replicaIds = new LongOpenHashSet(tablets.size() * 3);
+    for (TabletWrite tablet : tablets) {
+      for (ReplicaWrite replica : tablet.getReplicas()) {
+        if (tablet.hasAllItems(replica)) {
+          replicaIds.add(replica.replicaId);
+        }
+      }
+    }
+    return replicaIds;
+  }
+
+  private List<TabletWrite> addTablets(Partition partition) {
+    List<TabletWrite> added =
+        IntStream.range(0, partition.layout().getBucketCount())
+            .mapToObj(bucket -> new TabletWrite(partition, bucket))
+            .toList();
+    tablets.addAll(added);
+    return added;
+  }
+
+  private void sendChunk(Chunk chunk, Predicate<TabletWrite> requiresItem) {
+    for (TabletWrite tablet : tablets) {
+      WriteItem.Builder item = tablet.createItem(chunk, requiresItem.test(tablet), sealed);
+      if (item == null) {
+        continue;
+      }
+      for (ReplicaWrite replica : tablet.getReplicas()) {
+        if (replica.failure == null) {
+          nodes
+              .computeIfAbsent(
+                  replica.nodeId,
+                  id -> new NodeWriter(context, id, requestTemplate, this::handleProgress))
+              .addItem(item.setReplicaId(replica.replicaId).build(), replica, chunkCount);
+        }
+      }
+    }
+    nodes.values().forEach(NodeWriter::sendItems);
+  }
+
+  private void handleProgress(boolean replicaFailed) {
+    if (chunkWritten.isDone()) {
+      if (sealed && nodes.values().stream().allMatch(NodeWriter::isIdle)) {
+        close();
+      }
+      return;
+    }
+    if (replicaFailed) {
+      writtenTabletCount = 0;
+      try {
+        tablets.forEach(TabletWrite::checkMajorityPossible);
+      } catch (YardmasterException e) {
+        chunkWritten.completeExceptionally(e);
+        return;
+      }
+    }
+    while (writtenTabletCount < tablets.size()
+        && tablets.get(writtenTabletCount).hasMajorityWithAllItems()) {
+      writtenTabletCount++;
+    }
+    if (writtenTabletCount < tablets.size()) {
+      return;
+    }
+    if (sealed) {
+      // The commit reads its evidence in this call, before a slow node can be given up.
+      chunkWritten.complete(null);
+      continueInBackground();
+    } else if (nodes.values().stream()
+        .noneMatch(node -> node.isBehind(chunkCount - MAX_LAG_CHUNKS))) {
+      chunkWritten.complete(null);
+    }
+  }
+
+  private void continueInBackground() {
+    deadlineNanos = context.loop().nanoTime() + BACKGROUND_TIMEOUT.toNanos();
+    backgroundBytes = nodes.values().stream().mapToLong(NodeWriter::getQueuedBytes).sum();
+    if (backgroundBytes == 0
+        || context.backgroundBytes().addAndGet(backgroundBytes) > MAX_BACKGROUND_BYTES) {
+      close();
+    }
+  }
+
+  private void checkTimeouts() {
+    timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
+    long nowNanos = context.loop().nanoTime();
+    boolean awaitsInput = chunkWritten.isDone() && !sealed;
+    boolean replicaFailed = false;
+    for (NodeWriter node : nodes.values()) {
+      replicaFailed |= node.stopIfDead();
+      if (!awaitsInput && !node.isIdle() && nowNanos - deadlineNanos >= 0) {
+        node.stopWriting("no reply before the timeout");
+        replicaFailed = true;
+      }
+    }
+    if (!sealed && nowNanos - keepAliveNanos >= 0) {
+      keepAliveNanos = nowNanos + KEEP_ALIVE_INTERVAL.toNanos();
+      sendChunk(new Chunk.Rows(Map.of()), TabletWrite::isOpen);
+    }
+    handleProgress(replicaFailed);
+  }
+}

@@ -1,0 +1,116 @@
+package io.yardmaster.ingest.transaction;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.WriteItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one transaction's rowset on the replicas of one tablet. */
+final class TabletWrite {
+  /** One replica's rowset. */
+  static final class ReplicaWrite {
+    final long nodeId;
+    final long replicaId;
+    int acknowledgedItemCount;
+    @Nullable YardmasterException failure;
+
+    ReplicaWrite(long nodeId, long replicaId) {
+      this.nodeId = nodeId;
+      this.replicaId = replicaId;
+    }
+  }
+
+  private final long partitionId;
+  private final TabletLayout layout;
+  private final int bucket;
+
+  /** In slot order. */
+  private final List<ReplicaWrite> replicas = new ArrayList<>(3);
+
+  private int itemCount;
+  private long rowCount;
+
+  TabletWrite(Partition partition, int bucket) {
+    this.bucket = bucket;
+    partitionId = partition.id();
+    layout = partition.layout();
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      ReplicaWrite replica = new ReplicaWrite(layout.getNodeId(slot), layout.getReplicaId(slot));
+      if (!layout.isWritable(slot)) {
+        replica.failure =
+            new YardmasterException(ErrorCode.REPLICA_UNAVAILABLE, "the replica is quarantined");
+      }
+      replicas.add(replica);
+    }
+  }
+
+  List<ReplicaWrite> getReplicas() {
+    return replicas;
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  boolean isOpen() {
+    return itemCount > 0;
+  }
+
+  /**
+   * Returns the tablet's next item, without a replica id.
+   *
+   * @param required whether to return an item even if {@code chunk} has no content for the tablet
+   */
+  WriteItem.@Nullable Builder createItem(Chunk chunk, boolean required, boolean last) {
+    WriteItem.Builder item = WriteItem.newBuilder();
+    chunk.setContent(partitionId, bucket, item);
+    if (!required && !item.hasBatch()) {
+      return null;
+    }
+    rowCount += item.getBatch().getRowCount();
+    return item.setTabletId(layout.getTabletId(bucket))
+        .setSequence(itemCount++)
+        .setLast(last)
+        .setTotalRowCount(last ? rowCount : 0);
+  }
+
+  boolean hasAllItems(ReplicaWrite replica) {
+    return replica.failure == null && replica.acknowledgedItemCount == itemCount;
+  }
+
+  boolean hasMajorityWithAllItems() {
+    return hasMajority(this::hasAllItems);
+  }
+
+  /** Throws if so many replicas have failed that the rest are no majority. */
+  void checkMajorityPossible() {
+    if (hasMajority(replica -> replica.failure == null)) {
+      return;
+    }
+    ErrorCode code = ErrorCode.REPLICA_UNAVAILABLE;
+    StringJoiner causes = new StringJoiner("; ");
+    for (ReplicaWrite replica : replicas) {
+      if (replica.failure != null) {
+        causes.add("nodeId=%d: %s".formatted(replica.nodeId, replica.failure.getMessage()));
+        if (replica.failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+          code = replica.failure.getCode();
+        }
+      }
+    }
+    throw new YardmasterException(
+        code,
+        "Cannot write to a majority of the replicas of tabletId=%d: %s"
+            .formatted(layout.getTabletId(bucket), causes));
+  }
+
+  private boolean hasMajority(Predicate<ReplicaWrite> test) {
+    return layout.hasMajority(
+        bucket, slot -> test.test(replicas.get(slot - layout.getFirstSlot(bucket))));
+  }
+}

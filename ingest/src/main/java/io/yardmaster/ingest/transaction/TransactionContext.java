@@ -1,0 +1,88 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.common.collect.Comparators;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * What the transactions of one coordinator share. Its methods are thread-safe.
+ *
+ * @param backgroundBytes the size of the writes that only slow replicas still need
+ */
+public record TransactionContext(
+    ClusterContext cluster,
+    EventLoop loop,
+    PartitionGuard guard,
+    AtomicLong backgroundBytes,
+    Duration commitTimeout,
+    Duration publishTimeout,
+    Duration precommitTimeout) {
+
+  public TransactionContext(ClusterContext cluster, EventLoop loop) {
+    this(
+        cluster,
+        loop,
+        new PartitionGuard(cluster.metadata(), cluster.health(), loop),
+        new AtomicLong(),
+        cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
+        cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
+        cluster.settings().get(IngestSettings.LOAD_PRECOMMIT_TIMEOUT));
+  }
+
+  public MetadataImage getImage() {
+    return cluster.metadata().getImage();
+  }
+
+  /** Returns the deadline for a write or commit that starts now, within the load's own timeout. */
+  public long createDeadline(Duration loadTimeout) {
+    return loop.nanoTime() + Comparators.min(loadTimeout, commitTimeout).toNanos();
+  }
+
+  public Duration getRemainingTime(long deadlineNanos) {
+    return Duration.ofNanos(Math.max(0, deadlineNanos - loop.nanoTime()));
+  }
+
+  /** Starts {@code action} on the event loop. What it throws fails the returned future. */
+  public <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
+    return CompletableFuture.supplyAsync(action, loop).thenCompose(future -> future);
+  }
+
+  /** Returns the result for {@code attempt} if the local index shows its label as taken. */
+  public Optional<CompletableFuture<LoadResult>> findEarlierResult(
+      long databaseId, LoadLabel attempt) {
+    return cluster
+        .metadata()
+        .findLabel(databaseId, attempt.getLabel())
+        .filter(status -> status.getState() != TransactionState.ABORTED)
+        .map(status -> awaitLabelResult(status, attempt));
+  }
+
+  /** A label that {@code attempt} took itself, through another coordinator, is no duplicate. */
+  CompletableFuture<LoadResult> awaitLabelResult(LabelStatus status, LoadLabel attempt) {
+    return awaitResult(
+        status.getTxnId(), status.getState(), status.getAttemptId() != attempt.getAttemptId());
+  }
+
+  /** Waits, up to the publish timeout, until a committed transaction is visible (S7). */
+  CompletableFuture<LoadResult> awaitResult(long txnId, TransactionState state, boolean duplicate) {
+    if (state != TransactionState.COMMITTED) {
+      return CompletableFuture.completedFuture(new LoadResult(txnId, state, duplicate));
+    }
+    return cluster
+        .master()
+        .awaitVisible(txnId, publishTimeout)
+        .thenApply(
+            visible ->
+                new LoadResult(txnId, visible ? TransactionState.VISIBLE : state, duplicate));
+  }
+}

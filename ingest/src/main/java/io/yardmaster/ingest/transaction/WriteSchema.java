@@ -1,0 +1,44 @@
+package io.yardmaster.ingest.transaction;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import java.util.List;
+
+/**
+ * What all rows of one transaction have in common (W1).
+ *
+ * @param distributionColumnIds empty for random distribution
+ */
+public record WriteSchema(
+    long databaseId,
+    long tableId,
+    List<Column> columns,
+    boolean partial,
+    List<Integer> distributionColumnIds) {
+
+  public static WriteSchema of(Table table, List<ColumnDefinition> columns, boolean partial) {
+    return new WriteSchema(
+        table.databaseId(),
+        table.id(),
+        List.copyOf(Lists.transform(columns, ColumnDefinition::getColumn)),
+        partial,
+        table.definition().getDistribution().getColumnIdsList());
+  }
+
+  public static WriteSchema ofAllColumns(Table table) {
+    return of(table, table.definition().getColumnsList(), /* partial= */ false);
+  }
+
+  public List<DataType> getTypes() {
+    return Lists.transform(columns, Column::getType);
+  }
+
+  /** Returns the index in {@link #columns} of each column id. */
+  public List<Integer> findColumnIndexes(List<Integer> columnIds) {
+    List<Integer> writtenIds = Lists.transform(columns, Column::getColumnId);
+    return List.copyOf(Lists.transform(columnIds, writtenIds::indexOf));
+  }
+}
