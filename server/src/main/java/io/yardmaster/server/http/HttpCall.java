@@ -1,0 +1,51 @@
+package io.yardmaster.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * One HTTP request, whose body may still be arriving.
+ *
+ * @param headers by lower-case name; a repeated header has its last value
+ */
+public record HttpCall(
+    Map<String, String> pathParameters,
+    Map<String, List<String>> queryParameters,
+    Map<String, String> headers,
+    RequestBody body,
+    InetSocketAddress remoteAddress,
+    boolean encrypted) {
+
+  /** Returns the decoded path segment that matched <code>{name}</code> in the route's pattern. */
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public Optional<String> findQueryParameter(String name) {
+    return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  public Optional<String> findHeader(String lowerCaseName) {
+    return Optional.ofNullable(headers.get(lowerCaseName));
+  }
+
+  /** Netty maps each byte of a value to one character, whereas clients send UTF-8. */
+  static Map<String, String> decodeHeaders(HttpHeaders headers) {
+    Map<String, String> decoded = new HashMap<>();
+    for (Map.Entry<String, String> header : headers) {
+      decoded.put(
+          header.getKey().toLowerCase(Locale.ROOT),
+          new String(header.getValue().getBytes(ISO_8859_1), UTF_8));
+    }
+    return decoded;
+  }
+}

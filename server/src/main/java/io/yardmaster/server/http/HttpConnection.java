@@ -1,0 +1,223 @@
+package io.yardmaster.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, strictly one after the other, so that pipelined loads keep
+ * their order. All state is confined to the channel's thread; only routes run elsewhere.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
+
+  private enum State {
+    RECEIVING,
+    HANDLING,
+    REPLYING,
+    REPLIED
+  }
+
+  private static final class Exchange {
+    final HttpRequest request;
+    final RequestBody body;
+    State state = State.RECEIVING;
+
+    Exchange(HttpRequest request, RequestBody body) {
+      this.request = request;
+      this.body = body;
+    }
+  }
+
+  private final Channel channel;
+  private final HttpRouter router;
+
+  /** Holds at most what one socket read decodes to, because reading stops while it has entries. */
+  private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
+
+  private @Nullable Exchange current;
+
+  HttpConnection(Channel channel, HttpRouter router) {
+    this.channel = channel;
+    this.router = router;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    unprocessed.add((HttpObject) message);
+    processMessages();
+  }
+
+  private void processMessages() {
+    while (true) {
+      if (current != null && current.body.isComplete()) {
+        if (current.state != State.REPLIED) {
+          break;
+        }
+        if (!HttpUtil.isKeepAlive(current.request)) {
+          // Closing before the body's end would reset the connection, and could lose the reply.
+          channel.close();
+          break;
+        }
+        current = null;
+      }
+      HttpObject message = unprocessed.poll();
+      if (message == null) {
+        break;
+      }
+      try {
+        processMessage(message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    channel
+        .config()
+        .setAutoRead(unprocessed.isEmpty() && (current == null || !current.body.isFull()));
+  }
+
+  private void processMessage(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      String cause = String.valueOf(message.decoderResult().cause().getMessage());
+      HttpReply reply = HttpReply.ofEnvelope(400, 400, "Bad Request", cause);
+      channel
+          .writeAndFlush(reply.withHeader("connection", "close").toResponse())
+          .addListener(ChannelFutureListener.CLOSE);
+    } else if (message instanceof HttpRequest request) {
+      startExchange(request);
+    } else if (message instanceof HttpContent content && current != null) {
+      boolean last = content instanceof LastHttpContent;
+      current.body.append(content.content(), last);
+      if (current.state == State.RECEIVING && (last || current.body.isFull())) {
+        startRoute(current);
+      }
+    }
+  }
+
+  private void startExchange(HttpRequest request) {
+    RequestBody body = new RequestBody(() -> channel.eventLoop().execute(this::processMessages));
+    current = new Exchange(request, body);
+    if (HttpUtil.is100ContinueExpected(request)) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    // With a known length the route starts once it has input, which saves it from parking. A
+    // chunked body may idle for minutes before its first byte.
+    if (HttpUtil.isTransferEncodingChunked(request)) {
+      startRoute(current);
+    }
+  }
+
+  private void startRoute(Exchange exchange) {
+    exchange.state = State.HANDLING;
+    InetSocketAddress remoteAddress = (InetSocketAddress) channel.remoteAddress();
+    boolean encrypted = channel.pipeline().get(SslHandler.class) != null;
+    Thread.startVirtualThread(
+        () ->
+            callRoute(exchange, remoteAddress, encrypted)
+                .exceptionally(failure -> describeFailure(exchange.request, failure))
+                .thenAcceptAsync(reply -> sendReply(exchange, reply), channel.eventLoop()));
+  }
+
+  private CompletionStage<HttpReply> callRoute(
+      Exchange exchange, InetSocketAddress remoteAddress, boolean encrypted) {
+    HttpRequest request = exchange.request;
+    HttpMethod method =
+        request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+    HttpRouter.Match match;
+    HttpCall call;
+    try {
+      QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+      match = router.findRoute(method.name(), uri.rawPath());
+      call =
+          new HttpCall(
+              match.pathParameters(),
+              uri.parameters(),
+              HttpCall.decodeHeaders(request.headers()),
+              exchange.body,
+              remoteAddress,
+              encrypted);
+    } catch (IllegalArgumentException e) {
+      return HttpReply.ofEnvelope(400, 400, "Bad Request", e.getMessage()).toFuture();
+    }
+    try {
+      return match.route().handleCall(call);
+    } catch (IOException | RuntimeException | Error e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static HttpReply describeFailure(HttpRequest request, Throwable failure) {
+    logger.warn("{} {} failed", request.method(), request.uri(), failure);
+    return HttpReply.ofEnvelope(500, 500, "Internal Error", failure.getMessage());
+  }
+
+  private void sendReply(Exchange exchange, HttpReply reply) {
+    exchange.state = State.REPLYING;
+    exchange.body.fail("The request has been answered");
+    FullHttpResponse response = reply.toResponse();
+    HttpUtil.setKeepAlive(
+        response.headers(),
+        exchange.request.protocolVersion(),
+        HttpUtil.isKeepAlive(exchange.request));
+    // The next request waits for this write, so a client that reads nothing has one reply queued.
+    ChannelFuture write = channel.writeAndFlush(response);
+    write.addListener(
+        _ -> {
+          if (write.isSuccess()) {
+            exchange.state = State.REPLIED;
+            processMessages();
+          } else {
+            channel.close();
+          }
+        });
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // A running route has a timeout of its own.
+    if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (current != null && !current.body.isComplete()) {
+      current.body.fail("The request body is truncated: the connection closed before its end");
+    }
+    unprocessed.forEach(ReferenceCountUtil::release);
+    unprocessed.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    logger.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+}

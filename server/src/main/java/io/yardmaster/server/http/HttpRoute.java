@@ -1,0 +1,14 @@
+package io.yardmaster.server.http;
+
+import java.io.IOException;
+import java.util.concurrent.CompletionStage;
+
+/** Answers the requests for one method and path pattern. */
+@FunctionalInterface
+public interface HttpRoute {
+  /**
+   * Runs on a virtual thread of its own, so it may block. The part of the request body that is
+   * unread when the reply is ready is discarded. An exception becomes an HTTP 500.
+   */
+  CompletionStage<HttpReply> handleCall(HttpCall call) throws IOException;
+}

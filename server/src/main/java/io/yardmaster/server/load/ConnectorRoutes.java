@@ -1,0 +1,158 @@
+package io.yardmaster.server.load;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.yardmaster.common.Futures;
+import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.master.client.ClusterHealth;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.TypeKind;
+import io.yardmaster.server.http.BasicAuthentication;
+import io.yardmaster.server.http.HttpCall;
+import io.yardmaster.server.http.HttpReply;
+import io.yardmaster.server.http.HttpRoute;
+import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.statement.security.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What connectors and load balancers ask before they load: health, addresses and schemas. */
+record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
+  private static final Splitter TYPE_NAME_SPLITTER = Splitter.on('(');
+
+  void addRoutes(HttpRouter router, BasicAuthentication authentication) {
+    router.addRoute("GET", "/api/health", _ -> getHealth().toFuture());
+    router.addRoute(
+        "GET", "/api/backends", authentication.requireUser((_, _) -> listBackends().toFuture()));
+    router.addRoute(
+        "GET",
+        "/rest/v2/manager/node/frontends",
+        authentication.requireUser((_, _) -> listFrontends().toFuture()));
+    HttpRoute schema =
+        authentication.requireUser(
+            (call, identity) -> describeSchema(getTable(call, identity)).toFuture());
+    router.addRoute("GET", "/api/{db}/{table}/_schema", schema);
+    router.addRoute("GET", "/api/internal/{db}/{table}/_schema", schema);
+    // Every table can add and drop value columns without a rewrite (R5).
+    router.addRoute(
+        "GET",
+        "/api/enable_light_schema_change/{db}/{table}",
+        authentication.requireUser(
+            (call, identity) -> HttpReply.ofSuccess(getTable(call, identity).name()).toFuture()));
+  }
+
+  /** Returns the address at which a client reaches a port that may be bound to all interfaces. */
+  static HostAndPort getReachableAddress(String listenAddress, String rpcAddress) {
+    HostAndPort address = HostAndPort.fromString(listenAddress);
+    return InetAddresses.isInetAddress(address.getHost())
+            && InetAddresses.forString(address.getHost()).isAnyLocalAddress()
+        ? HostAndPort.fromParts(HostAndPort.fromString(rpcAddress).getHost(), address.getPort())
+        : address;
+  }
+
+  /** Uses local state only, so that it answers without a master too. */
+  private HttpReply getHealth() {
+    JournalStatus journal = health.getJournalStatus();
+    String role =
+        switch (journal.state()) {
+          case LEADER -> "master";
+          case OBSERVER -> "observer";
+          case FOLLOWER, NO_LEADER, RECOVERING, FAILED -> "follower";
+        };
+    return HttpReply.ofSuccess(
+        ImmutableMap.of(
+            "role",
+            role,
+            "journal_state",
+            journal.state(),
+            "detail",
+            journal.detail(),
+            "total_backend_num",
+            metadata.getImage().nodes().size(),
+            "online_backend_num",
+            health.getStatus().getNodesList().stream().filter(NodeStatus::getAlive).count()));
+  }
+
+  /** Connectors send their loads to these addresses, so they are the coordinators'. */
+  private HttpReply listBackends() {
+    List<Map<String, Object>> backends = new ArrayList<>();
+    for (CoordinatorStatus coordinator : health.getLiveCoordinators()) {
+      HostAndPort http =
+          getReachableAddress(coordinator.getHttpAddress(), coordinator.getRpcAddress());
+      backends.add(
+          ImmutableMap.of("ip", http.getHost(), "http_port", http.getPort(), "is_alive", true));
+    }
+    return HttpReply.ofSuccess(Map.of("backends", backends));
+  }
+
+  private HttpReply listFrontends() {
+    List<List<String>> rows = new ArrayList<>();
+    for (CoordinatorStatus coordinator : health.getLiveCoordinators()) {
+      HostAndPort http =
+          getReachableAddress(coordinator.getHttpAddress(), coordinator.getRpcAddress());
+      int queryPort = HostAndPort.fromString(coordinator.getMysqlAddress()).getPort();
+      rows.add(
+          List.of(
+              http.getHost(), String.valueOf(http.getPort()), String.valueOf(queryPort), "true"));
+    }
+    return HttpReply.ofSuccess(
+        ImmutableMap.of(
+            "columnNames", List.of("Host", "HttpPort", "QueryPort", "Alive"), "rows", rows));
+  }
+
+  private Table getTable(HttpCall call, Identity identity) {
+    MetadataImage image = Futures.await(metadata.awaitReadBarrier());
+    identity.checkCanSee(image, call.getPathParameter("db"), call.getPathParameter("table"));
+    return image.catalog().getTable(call.getPathParameter("db"), call.getPathParameter("table"));
+  }
+
+  private static HttpReply describeSchema(Table table) {
+    KeyModel model = table.definition().getKeyModel();
+    return HttpReply.ofSuccess(
+        ImmutableMap.of(
+            "status",
+            200,
+            "keysType",
+            model == KeyModel.UNIQUE
+                ? "UNIQUE_KEYS"
+                : model == KeyModel.AGGREGATE ? "AGG_KEYS" : "DUP_KEYS",
+            "properties",
+            table.definition().getColumnsList().stream()
+                .filter(column -> !column.getHidden())
+                .map(ConnectorRoutes::describeColumn)
+                .toList()));
+  }
+
+  private static Map<String, Object> describeColumn(ColumnDefinition definition) {
+    Column column = definition.getColumn();
+    DataType type = column.getType();
+    return ImmutableMap.of(
+        "name", definition.getName(),
+        "type",
+            Ascii.toUpperCase(
+                TYPE_NAME_SPLITTER.splitToList(definition.getDeclaredType()).getFirst()),
+        "comment", definition.getComment(),
+        "precision", type.getPrecision(),
+        "scale",
+            type.getKind() == TypeKind.DATETIME
+                ? definition.getDatetimePrecision()
+                : type.getScale(),
+        "aggregation_type",
+            column.getAggregation() == Aggregation.NO_AGGREGATION
+                ? ""
+                : column.getAggregation().name());
+  }
+}

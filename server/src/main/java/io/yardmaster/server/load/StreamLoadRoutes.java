@@ -1,0 +1,110 @@
+package io.yardmaster.server.load;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.net.HostAndPort;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Futures;
+import io.yardmaster.ingest.stream.StreamLoadReply;
+import io.yardmaster.ingest.stream.StreamLoadRequest;
+import io.yardmaster.ingest.stream.StreamLoader;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.server.http.BasicAuthentication;
+import io.yardmaster.server.http.HttpCall;
+import io.yardmaster.server.http.HttpReply;
+import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Stream Load, and the logs of its rejected rows. */
+final class StreamLoadRoutes {
+  private static final String ERROR_LOG_PATH = "/api/_load_error_log";
+  private static final long MAX_ERROR_LOG_CHARACTERS = 8 << 20;
+  private static final int ERROR_LOG_OVERHEAD = 256;
+
+  private record ErrorLog(String database, String table, String user, String text) {}
+
+  private final StreamLoader loader;
+  private final MetadataView metadata;
+  private final HostAndPort ownAddress;
+
+  /** Least recently used: a frequency-based cache would evict the newest log before it is read. */
+  private final Cache<String, ErrorLog> errorLogs =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_ERROR_LOG_CHARACTERS)
+          .<String, ErrorLog>weigher((_, log) -> log.text().length() + ERROR_LOG_OVERHEAD)
+          .expireAfterWrite(Duration.ofDays(1))
+          .build();
+
+  StreamLoadRoutes(ClusterContext cluster, StreamLoader loader) {
+    this.loader = loader;
+    metadata = cluster.metadata();
+    ownAddress =
+        ConnectorRoutes.getReachableAddress(
+            cluster.settings().get(CoordinatorSettings.HTTP_ADDRESS),
+            cluster.settings().get(CoordinatorSettings.RPC_ADDRESS));
+  }
+
+  void addRoutes(HttpRouter router, BasicAuthentication authentication) {
+    router.addRoute(
+        "PUT", "/api/{db}/{table}/_stream_load", authentication.requireUser(this::runLoad));
+    router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
+  }
+
+  private CompletableFuture<HttpReply> runLoad(HttpCall call, Identity identity) {
+    String database = call.getPathParameter("db");
+    String table = call.getPathParameter("table");
+    StreamLoadRequest request =
+        new StreamLoadRequest(
+            database,
+            table,
+            identity.user(),
+            call.headers(),
+            call.body(),
+            call.body()::setTimeout,
+            image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
+    return loader
+        .runLoad(request)
+        .thenApply(reply -> toHttpReply(request, reply, call.encrypted()));
+  }
+
+  private HttpReply toHttpReply(
+      StreamLoadRequest request, StreamLoadReply reply, boolean encrypted) {
+    String errorUrl = null;
+    if (reply.rows().getFilteredCount() > 0) {
+      String id = UUID.randomUUID().toString();
+      errorLogs.put(
+          id,
+          new ErrorLog(
+              request.database(), request.table(), request.user(), reply.rows().formatErrorLog()));
+      errorUrl =
+          "%s://%s%s?file=%s"
+              .formatted(encrypted ? "https" : "http", ownAddress, ERROR_LOG_PATH, id);
+    }
+    HttpReply httpReply =
+        HttpReply.ofBytes(
+            reply.isOutcomeUnknown() ? 503 : 200,
+            HttpReply.JSON_CONTENT_TYPE,
+            reply.toJson(errorUrl));
+    return reply.isRetryable() ? httpReply.withHeader("retry-after", "1") : httpReply;
+  }
+
+  /** A log quotes rows, so anyone but their sender must be allowed to read the table. */
+  private CompletableFuture<HttpReply> getErrorLog(HttpCall call, Identity identity) {
+    ErrorLog log = errorLogs.getIfPresent(call.findQueryParameter("file").orElse(""));
+    if (log == null) {
+      return HttpReply.ofText(404, "This coordinator has no such error log, or no longer.\n")
+          .toFuture();
+    }
+    Privilege privilege =
+        identity.user().equals(log.user()) ? Privilege.LOAD_PRIV : Privilege.SELECT_PRIV;
+    identity.checkPrivilege(
+        Futures.await(metadata.awaitReadBarrier()), privilege, log.database(), log.table());
+    return HttpReply.ofText(200, log.text()).toFuture();
+  }
+}
