@@ -19,5 +19,9 @@
       <groupId>io.yardmaster</groupId>
       <artifactId>master</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,18 @@
+package io.yardmaster.query.dispatch;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.rpc.StorageClient;
+import java.util.random.RandomGenerator;
+
+/** What the stages of all queries share. Every component is thread-safe. */
+record DispatchServices(
+    StorageClient storageClient,
+    EventLoop eventLoop,
+    RandomGenerator random,
+    NodeRanking ranking,
+    ReplicaSelector selector,
+    HedgePolicy hedgePolicy,
+    Counter fragmentCounter,
+    Counter retryCounter,
+    Counter hedgeCounter) {}

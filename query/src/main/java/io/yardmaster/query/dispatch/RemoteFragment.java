@@ -1,0 +1,263 @@
+package io.yardmaster.query.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.protocol.CancelQueryRequest;
+import io.yardmaster.protocol.ExecuteFragmentRequest;
+import io.yardmaster.protocol.FetchPageRequest;
+import io.yardmaster.protocol.FragmentReply;
+import io.yardmaster.protocol.Output;
+import io.yardmaster.protocol.Page;
+import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fragment on one node. Confined to its {@link FragmentGroup}.
+ *
+ * <p>A failure with the code {@code UNAVAILABLE} is the fault of a node or replica, and the work
+ * may succeed elsewhere. What is at fault is recorded in the query's {@link ReplicaFailures} first.
+ */
+final class RemoteFragment {
+  /** The fragments of one stage together buffer about this much for the coordinator. */
+  private static final long STAGE_BUFFER_BYTES = 16 << 20;
+
+  private static final long MIN_BUFFER_BYTES = 32 << 10;
+  private static final long MAX_BUFFER_BYTES = 1 << 20;
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A node that only the master cannot reach gets this long to answer. */
+  private static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration FAILURE_PENALTY = Duration.ofSeconds(1);
+
+  private final DispatchServices services;
+  private final FragmentGroup group;
+  private final int fragmentId;
+  private final NodeScan scan;
+  private final String address;
+  private Consumer<YardmasterException> failureHandler;
+  private boolean running;
+  private long lastCallNanos;
+
+  RemoteFragment(DispatchServices services, FragmentGroup group, int fragmentId, NodeScan scan) {
+    this.services = services;
+    this.group = group;
+    this.fragmentId = fragmentId;
+    this.scan = scan;
+    this.address = group.getContext().image().getNode(scan.nodeId()).getAddress();
+    this.failureHandler = group::fail;
+  }
+
+  /** Returns the buffer size of each stream of a stage with {@code streamCount} streams in all. */
+  static long getBufferBytes(int streamCount) {
+    return Math.clamp(
+        STAGE_BUFFER_BYTES / Math.max(1, streamCount), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  NodeScan getScan() {
+    return scan;
+  }
+
+  PlanNode.Exchange.Source getStream(int outputIndex) {
+    return PlanNode.Exchange.Source.newBuilder()
+        .setAddress(address)
+        .setNodeId(scan.nodeId())
+        .setFragmentId(fragmentId)
+        .setOutputIndex(outputIndex)
+        .build();
+  }
+
+  /** Replaces the default handler, which fails the group. */
+  void setFailureHandler(Consumer<YardmasterException> handler) {
+    failureHandler = handler;
+  }
+
+  /** Starts a fragment whose single stream the coordinator reads. */
+  void startForCoordinator(Plan plan, long bufferBytes, Consumer<Page> firstPageHandler) {
+    start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
+  }
+
+  /** Starts a fragment whose streams other fragments read. */
+  void startForExchange(Plan plan, Output output, long bufferBytes, Runnable admissionHandler) {
+    start(newExecuteRequest(plan, bufferBytes).setOutput(output), _ -> admissionHandler.run());
+  }
+
+  void fetchPageAfter(Page previous, Consumer<Page> pageHandler) {
+    long executionId = previous.getExecutionId();
+    FetchPageRequest.Builder fetch =
+        FetchPageRequest.newBuilder()
+            .setQueryId(group.getQueryId())
+            .setFragmentId(fragmentId)
+            .setPageIndex(previous.getPageIndex() + 1);
+    call(
+        newRequest().setFetchPage(fetch),
+        page -> {
+          if (page.getExecutionId() == executionId) {
+            pageHandler.accept(page);
+          } else {
+            failNode("the execution_id changed between pages");
+          }
+        });
+  }
+
+  /** Stops the fragment if it may still run, and discards its later replies. */
+  void cancel() {
+    if (running) {
+      running = false;
+      CancelQueryRequest.Builder cancel =
+          CancelQueryRequest.newBuilder().setQueryId(group.getQueryId()).addFragmentIds(fragmentId);
+      // If this call is lost, the fragment's timeout ends it.
+      var _ =
+          services
+              .storageClient()
+              .call(
+                  address, Lane.QUERY, newRequest().setCancelQuery(cancel).build(), CANCEL_TIMEOUT);
+    }
+  }
+
+  void failIfNodeIsDead() {
+    if (running
+        && services.eventLoop().nanoTime() - lastCallNanos > DEAD_NODE_TIMEOUT.toNanos()
+        && services.ranking().getRank(scan.nodeId()) == NodeRanking.Rank.DEAD) {
+      failNode("the node does not answer heartbeats");
+    }
+  }
+
+  private void start(ExecuteFragmentRequest.Builder request, Consumer<Page> pageHandler) {
+    running = true;
+    services.fragmentCounter().increment();
+    call(newRequest().setExecuteFragment(request), pageHandler);
+  }
+
+  private void call(Request.Builder request, Consumer<Page> pageHandler) {
+    lastCallNanos = services.eventLoop().nanoTime();
+    var _ =
+        services
+            .storageClient()
+            .call(address, Lane.QUERY, request.build(), Duration.ofMillis(getRemainingMillis()))
+            .whenComplete(
+                (reply, failure) ->
+                    group.execute(() -> handleOutcome(reply, failure, pageHandler)));
+  }
+
+  private void handleOutcome(
+      @Nullable Reply reply, @Nullable Throwable failure, Consumer<Page> pageHandler) {
+    if (!running) {
+      return;
+    }
+    if (reply == null) {
+      handleCallFailure(requireNonNull(failure));
+    } else if (reply.getStatus() != Status.OK) {
+      handleRefusal(reply);
+    } else {
+      Page page = getBody(reply).getPage();
+      running = !page.getLast();
+      pageHandler.accept(page);
+    }
+  }
+
+  private void handleCallFailure(Throwable failure) {
+    if (!(Throwables.getRootCause(failure) instanceof RpcException cause)) {
+      throw YardmasterException.from(failure);
+    }
+    String reason = cause.getReason() + ", " + cause.getMessage();
+    if (cause.getReason() == RpcException.Reason.REQUEST_TOO_LARGE) {
+      fail(ErrorCode.LIMIT_EXCEEDED, reason);
+    } else if (services.eventLoop().nanoTime() - group.getContext().deadlineNanos() >= 0) {
+      fail(ErrorCode.TIMEOUT, reason);
+    } else {
+      failNode(reason);
+    }
+  }
+
+  private void handleRefusal(Reply reply) {
+    // A duplicated request can leave an execution behind that nobody reads.
+    running = reply.getStatus() == Status.FRAGMENT_EXISTS;
+    String reason = reply.getStatus() + ", " + reply.getMessage();
+    List<ReplicaResult> faults = getBody(reply).getReplicaFaultsList();
+    if (!faults.isEmpty()) {
+      faults.forEach(group.getContext().failures()::addReplica);
+      if (!isAwaitingPublish(faults)) {
+        services.ranking().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+      }
+      fail(ErrorCode.UNAVAILABLE, reason);
+      return;
+    }
+    switch (reply.getStatus()) {
+      case EVALUATION_ERROR ->
+          throw new YardmasterException(ErrorCode.EVALUATION_ERROR, reply.getMessage());
+      case INVALID_ARGUMENT -> fail(ErrorCode.INVALID_ARGUMENT, reason);
+      case MEMORY_LIMIT -> fail(ErrorCode.MEMORY_LIMIT, reason);
+      case TIMEOUT -> fail(ErrorCode.TIMEOUT, reason);
+      case SOURCE_UNAVAILABLE -> fail(ErrorCode.UNAVAILABLE, reason);
+      default -> failNode(reason);
+    }
+  }
+
+  /**
+   * Returns whether the first fault is a replica that lacks only the newest version. That is normal
+   * for a few milliseconds, since a version is visible once a majority has published it.
+   */
+  private boolean isAwaitingPublish(List<ReplicaResult> faults) {
+    ReplicaResult fault = faults.getFirst();
+    return scan.tablets().stream()
+        .anyMatch(
+            tablet ->
+                tablet.getTabletId() == fault.getTabletId()
+                    && tablet.getVersion() == fault.getContiguousVersion() + 1);
+  }
+
+  private void failNode(String reason) {
+    group.getContext().failures().addNode(scan.nodeId(), reason);
+    services.ranking().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+    fail(ErrorCode.UNAVAILABLE, reason);
+  }
+
+  private void fail(ErrorCode code, String reason) {
+    cancel();
+    String subject =
+        scan.tablets().isEmpty()
+            ? "A shuffle fragment"
+            : "The scan of tabletId=%d (tabletCount=%d)"
+                .formatted(scan.tablets().getFirst().getTabletId(), scan.tablets().size());
+    failureHandler.accept(
+        new YardmasterException(
+            code, "%s failed on node %s: %s".formatted(subject, address, reason)));
+  }
+
+  private ExecuteFragmentRequest.Builder newExecuteRequest(Plan plan, long bufferBytes) {
+    return ExecuteFragmentRequest.newBuilder()
+        .setQueryId(group.getQueryId())
+        .setFragmentId(fragmentId)
+        .setPlan(plan)
+        .setOutputBufferBytes(bufferBytes)
+        .setTimeoutMillis(getRemainingMillis());
+  }
+
+  private Request.Builder newRequest() {
+    return group.getContext().image().newRequest(scan.nodeId());
+  }
+
+  private long getRemainingMillis() {
+    long remainingNanos = group.getContext().deadlineNanos() - services.eventLoop().nanoTime();
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos)) + 1;
+  }
+
+  private static FragmentReply getBody(Reply reply) {
+    return reply.hasFetchPage() ? reply.getFetchPage() : reply.getExecuteFragment();
+  }
+}

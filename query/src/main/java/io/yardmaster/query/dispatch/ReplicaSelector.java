@@ -1,0 +1,121 @@
+package io.yardmaster.query.dispatch;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.query.dispatch.NodeRanking.Rank;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses the replica of each tablet so that few nodes are called, because a call costs a node more
+ * than scanning thousands of rows. A node that has enough rows to outweigh that cost gets more only
+ * if the others are as full, so that large scans run in parallel.
+ *
+ * <p>This is a one-pass approximation of greedy set cover, linear in the number of replicas.
+ */
+final class ReplicaSelector {
+  /** About 5 ms of scanning, which is 20 times the cost of a call. */
+  private static final long TARGET_ROWS_PER_NODE = 100_000;
+
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.<Candidate, Rank>comparing(candidate -> candidate.rank)
+          .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
+          .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
+          .thenComparingInt(candidate -> -candidate.unassignedTabletCount)
+          .thenComparingInt(candidate -> candidate.tieBreaker);
+
+  private static final class Candidate {
+    final Rank rank;
+    final int tieBreaker;
+    final List<TabletScan> assignedTablets = new ArrayList<>();
+    long assignedRowCount;
+    int unassignedTabletCount;
+
+    Candidate(Rank rank, int tieBreaker) {
+      this.rank = rank;
+      this.tieBreaker = tieBreaker;
+    }
+  }
+
+  private final NodeRanking ranking;
+  private final RandomGenerator random;
+
+  ReplicaSelector(NodeRanking ranking, RandomGenerator random) {
+    this.ranking = ranking;
+    this.random = random;
+  }
+
+  /** Assigns each tablet to exactly one node, or throws {@code REPLICA_UNAVAILABLE}. */
+  List<NodeScan> assignTablets(
+      List<TabletScan> tablets, DispatchContext context, LongSet excludedNodeIds) {
+    Long2ObjectMap<Candidate> candidates = listCandidates(tablets);
+    for (TabletScan tablet : tablets) {
+      TabletLayout layout = tablet.getLayout();
+      Candidate best = null;
+      for (int slot = layout.getFirstSlot(tablet.bucket());
+          slot < layout.getEndSlot(tablet.bucket());
+          slot++) {
+        Candidate candidate = candidates.get(layout.getNodeId(slot));
+        candidate.unassignedTabletCount--;
+        if (context.failures().findReason(layout, slot) == null
+            && !excludedNodeIds.contains(layout.getNodeId(slot))
+            && (best == null || PREFERENCE.compare(candidate, best) < 0)) {
+          best = candidate;
+        }
+      }
+      if (best == null) {
+        throw context.failures().createRefusal(tablet, context.image());
+      }
+      best.assignedTablets.add(tablet);
+      best.assignedRowCount += tablet.partitionScan().estimateRowsPerTablet();
+    }
+    List<NodeScan> scans = new ArrayList<>();
+    for (Long2ObjectMap.Entry<Candidate> entry : candidates.long2ObjectEntrySet()) {
+      if (!entry.getValue().assignedTablets.isEmpty()) {
+        scans.add(new NodeScan(entry.getLongKey(), entry.getValue().assignedTablets));
+      }
+    }
+    return scans;
+  }
+
+  /** Returns from 1 to {@code maxCount} random nodes of the best rank that have not failed. */
+  List<Long> selectWorkers(DispatchContext context, int maxCount) {
+    TreeMap<Rank, List<Long>> nodeIdsByRank =
+        context.image().nodes().keySet().stream()
+            .filter(nodeId -> !context.failures().containsNode(nodeId))
+            .collect(Collectors.groupingBy(ranking::getRank, TreeMap::new, Collectors.toList()));
+    if (nodeIdsByRank.isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.REPLICA_UNAVAILABLE, "Every storage node has failed a fragment of the query");
+    }
+    List<Long> nodeIds = new ArrayList<>(nodeIdsByRank.firstEntry().getValue());
+    Collections.shuffle(nodeIds, random);
+    return nodeIds.subList(0, Math.min(maxCount, nodeIds.size()));
+  }
+
+  private Long2ObjectMap<Candidate> listCandidates(List<TabletScan> tablets) {
+    Long2ObjectMap<Candidate> candidates =
+        new Long2ObjectOpenHashMap<>(Math.min(3 * tablets.size(), 256));
+    for (TabletScan tablet : tablets) {
+      TabletLayout layout = tablet.getLayout();
+      for (int slot = layout.getFirstSlot(tablet.bucket());
+          slot < layout.getEndSlot(tablet.bucket());
+          slot++) {
+        candidates.computeIfAbsent(
+                layout.getNodeId(slot),
+                (long nodeId) -> new Candidate(ranking.getRank(nodeId), random.nextInt()))
+            .unassignedTabletCount++;
+      }
+    }
+    return candidates;
+  }
+}

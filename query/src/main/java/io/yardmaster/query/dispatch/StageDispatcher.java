@@ -1,0 +1,59 @@
+package io.yardmaster.query.dispatch;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.rpc.StorageClient;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+
+/** Starts stages on storage nodes. Thread-safe, and never blocks. */
+public final class StageDispatcher {
+  private final DispatchServices services;
+  private final int shuffleWidth;
+  private final boolean hedgingEnabled;
+
+  /**
+   * Creates a dispatcher.
+   *
+   * @param eventLoop the clock and the timers; replies are handled on the thread that receives them
+   * @param random must be thread-safe if several threads start stages or deliver replies
+   */
+  public StageDispatcher(
+      Settings settings,
+      MeterRegistry meterRegistry,
+      StorageClient storageClient,
+      LongPredicate isNodeAlive,
+      EventLoop eventLoop,
+      RandomGenerator random) {
+    NodeRanking ranking = new NodeRanking(isNodeAlive, eventLoop);
+    services =
+        new DispatchServices(
+            storageClient,
+            eventLoop,
+            random,
+            ranking,
+            new ReplicaSelector(ranking, random),
+            new HedgePolicy(),
+            meterRegistry.counter("yardmaster.query.fragments"),
+            meterRegistry.counter("yardmaster.query.scan.retries"),
+            meterRegistry.counter("yardmaster.query.scan.hedges"));
+    shuffleWidth = settings.get(QuerySettings.SHUFFLE_WIDTH);
+    hedgingEnabled = settings.get(QuerySettings.HEDGING_ENABLED);
+  }
+
+  /** Starts {@code stage} and its sources. The caller must close the output. */
+  public StageOutput startStage(Stage stage, DispatchContext context) {
+    FragmentGroup group = new FragmentGroup(services, context);
+    StageOutput output = new StageOutput(group);
+    if (stage.sources().isEmpty()) {
+      group.execute(new ScanExecution(services, stage, group, output, hedgingEnabled)::start);
+    } else {
+      group.execute(
+          () ->
+              new ShuffleExecution(services.selector(), group, shuffleWidth).start(stage, output));
+    }
+    return output;
+  }
+}

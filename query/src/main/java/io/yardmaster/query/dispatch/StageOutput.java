@@ -1,0 +1,120 @@
+package io.yardmaster.query.dispatch;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.OperatorStatistics;
+import io.yardmaster.protocol.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of all fragments of a running stage, in arrival order.
+ *
+ * <p>It buffers at most one page per fragment, and fetches the next only when the reader has taken
+ * that one. The public methods are thread-safe, but only one fetch may be outstanding.
+ */
+public final class StageOutput implements AutoCloseable {
+  private record BufferedPage(RemoteFragment fragment, Page page) {}
+
+  private final FragmentGroup group;
+  private final List<BufferedPage> bufferedPages = new ArrayList<>();
+  private final Queue<List<OperatorStatistics>> statistics = new ConcurrentLinkedQueue<>();
+  private @Nullable CompletableFuture<List<ColumnBatch>> pendingFetch;
+  private @Nullable YardmasterException failure;
+  private int unfinishedStreamCount;
+  private boolean hasAllStreams;
+  private boolean hasPausedStream;
+
+  StageOutput(FragmentGroup group) {
+    this.group = group;
+    group.setFailureListener(this::fail);
+  }
+
+  /**
+   * Returns the next batches, or an empty list after the last one. It fails with {@code
+   * UNAVAILABLE} if the stage may succeed when started again. It may complete on an I/O thread.
+   */
+  public CompletableFuture<List<ColumnBatch>> fetchBatches() {
+    CompletableFuture<List<ColumnBatch>> fetch = new CompletableFuture<>();
+    group.execute(
+        () -> {
+          pendingFetch = fetch;
+          completeFetch();
+        });
+    return fetch;
+  }
+
+  /** Returns the operator statistics of each finished fragment. */
+  public List<List<OperatorStatistics>> getStatistics() {
+    return List.copyOf(statistics);
+  }
+
+  /** Cancels the unfinished fragments. No fetch may follow. */
+  @Override
+  public void close() {
+    group.execute(group::close);
+  }
+
+  void addStream(RemoteFragment fragment, Page firstPage) {
+    unfinishedStreamCount++;
+    addPage(fragment, firstPage);
+  }
+
+  void finishAddingStreams() {
+    hasAllStreams = true;
+    completeFetch();
+  }
+
+  private void addPage(RemoteFragment fragment, Page page) {
+    bufferedPages.add(new BufferedPage(fragment, page));
+    if (page.getLast()) {
+      unfinishedStreamCount--;
+      statistics.add(page.getStatisticsList());
+    } else {
+      hasPausedStream = true;
+    }
+    completeFetch();
+  }
+
+  private void fail(YardmasterException cause) {
+    failure = cause;
+    completeFetch();
+  }
+
+  /** Wakes the reader only at the end or for a paused stream: a small stage costs one wake-up. */
+  private void completeFetch() {
+    CompletableFuture<List<ColumnBatch>> fetch = pendingFetch;
+    if (fetch == null) {
+      return;
+    }
+    if (failure != null) {
+      fetch.completeExceptionally(failure);
+    } else if (hasPausedStream || (hasAllStreams && unfinishedStreamCount == 0)) {
+      fetch.complete(takeBatches());
+      pendingFetch = null;
+    }
+  }
+
+  private List<ColumnBatch> takeBatches() {
+    List<ColumnBatch> batches = new ArrayList<>();
+    for (BufferedPage buffered : bufferedPages) {
+      batches.addAll(buffered.page().getBatchesList());
+      if (!buffered.page().getLast()) {
+        // An empty list would end the result early.
+        checkState(
+            buffered.page().getBatchesCount() > 0, "A page other than the last has no batch");
+        RemoteFragment fragment = buffered.fragment();
+        fragment.fetchPageAfter(buffered.page(), page -> addPage(fragment, page));
+      }
+    }
+    bufferedPages.clear();
+    hasPausedStream = false;
+    return batches;
+  }
+}

@@ -1,0 +1,75 @@
+package io.yardmaster.query.execution;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.pruning.PartitionScan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts queries into classes with separate slots, so that analysts' large queries never queue ahead
+ * of dashboards, and neither class can take all the CPU time that the nodes need for loads.
+ * Thread-safe.
+ */
+final class AdmissionController {
+  private final AdmissionQueue smallQueries;
+  private final AdmissionQueue largeQueries;
+  private final int largeTabletCount;
+  private final long largeRowCount;
+
+  AdmissionController(Settings settings, MeterRegistry meterRegistry, EventLoop eventLoop) {
+    int maxQueueLength = settings.get(QuerySettings.MAX_QUEUE_LENGTH);
+    smallQueries =
+        new AdmissionQueue(
+            "small",
+            settings.get(QuerySettings.SMALL_CONCURRENCY),
+            maxQueueLength,
+            settings.get(QuerySettings.SMALL_QUEUE_TIMEOUT),
+            eventLoop);
+    largeQueries =
+        new AdmissionQueue(
+            "large",
+            settings.get(QuerySettings.LARGE_CONCURRENCY),
+            maxQueueLength,
+            settings.get(QuerySettings.LARGE_QUEUE_TIMEOUT),
+            eventLoop);
+    largeTabletCount = settings.get(QuerySettings.LARGE_TABLET_COUNT);
+    largeRowCount = settings.get(QuerySettings.LARGE_ROW_COUNT);
+    registerGauges(meterRegistry, "small", smallQueries);
+    registerGauges(meterRegistry, "large", largeQueries);
+  }
+
+  /** Returns the queue for {@code plan}, or null for a look-up, which reads at most one tablet. */
+  @Nullable AdmissionQueue selectQueue(PhysicalPlan plan) {
+    List<PartitionScan> partitions = new ArrayList<>();
+    plan.forEachNode(
+        node -> {
+          if (node instanceof PhysicalPlan.TableScan scan) {
+            partitions.addAll(scan.partitions());
+          }
+        });
+    int tabletCount = PartitionScan.countTablets(partitions);
+    if (tabletCount <= 1) {
+      return null;
+    }
+    return tabletCount > largeTabletCount
+            || PartitionScan.estimateRowCount(partitions) > largeRowCount
+        ? largeQueries
+        : smallQueries;
+  }
+
+  private static void registerGauges(
+      MeterRegistry meterRegistry, String name, AdmissionQueue queue) {
+    Gauge.builder("yardmaster.query.running", queue::getRunningCount)
+        .tag("class", name)
+        .register(meterRegistry);
+    Gauge.builder("yardmaster.query.waiting", queue::getWaitingCount)
+        .tag("class", name)
+        .register(meterRegistry);
+  }
+}

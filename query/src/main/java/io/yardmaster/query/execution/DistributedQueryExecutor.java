@@ -1,0 +1,80 @@
+package io.yardmaster.query.execution;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.plan.DistributionLimits;
+import io.yardmaster.query.plan.PlanPrinter;
+import io.yardmaster.query.plan.SizeFeedback;
+import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.rpc.StorageClient;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+
+/** Runs queries on the storage nodes, and merges their results on the reading thread. */
+public final class DistributedQueryExecutor implements QueryExecutor {
+  private final ExecutionServices services;
+
+  /** {@code eventLoop} runs only timers. */
+  public DistributedQueryExecutor(ClusterContext context, EventLoop eventLoop) {
+    this(
+        context.settings(),
+        context.meterRegistry(),
+        context.storageClient(),
+        context.health()::isNodeAlive,
+        eventLoop,
+        () -> ThreadLocalRandom.current().nextLong());
+  }
+
+  public DistributedQueryExecutor(
+      Settings settings,
+      MeterRegistry meterRegistry,
+      StorageClient storageClient,
+      LongPredicate isNodeAlive,
+      EventLoop eventLoop,
+      RandomGenerator random) {
+    QueryMemory memory =
+        new QueryMemory(
+            Runtime.getRuntime().maxMemory() / 100 * settings.get(QuerySettings.MEMORY_PERCENT));
+    Gauge.builder("yardmaster.query.memory.bytes", memory::getReservedBytes)
+        .register(meterRegistry);
+    services =
+        new ExecutionServices(
+            eventLoop,
+            new ScanPruner(),
+            new DistributionLimits(
+                settings.get(QuerySettings.SHUFFLE_WIDTH),
+                settings.get(QuerySettings.MAX_BROADCAST_BYTES)),
+            settings.get(QuerySettings.MAX_GATHER_BYTES),
+            settings.get(QuerySettings.RESULT_BUFFER_BYTES),
+            new AdmissionController(settings, meterRegistry, eventLoop),
+            new StageDispatcher(
+                settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
+            BuiltInFunctions.COMPILER,
+            memory,
+            meterRegistry.counter("yardmaster.query.restarts"));
+  }
+
+  @Override
+  public QueryResult execute(LogicalPlan plan, MetadataImage image, QueryOptions options) {
+    return new RunningQuery(services, plan, image, options);
+  }
+
+  @Override
+  public List<String> explain(LogicalPlan plan, MetadataImage image) {
+    return PlanPrinter.printPlan(
+        services.createPhysicalPlan(plan, image, new SizeFeedback()), _ -> "");
+  }
+}

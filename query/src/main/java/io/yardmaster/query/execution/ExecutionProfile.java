@@ -1,0 +1,65 @@
+package io.yardmaster.query.execution;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.plan.PlanNodeOperator;
+import io.yardmaster.protocol.OperatorStatistics;
+import io.yardmaster.query.dispatch.StageOutput;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanPrinter;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+
+/** Knows where to find the statistics of each operator of one attempt, for EXPLAIN ANALYZE. */
+final class ExecutionProfile {
+  private record LocalOperator(PhysicalPlan node, PlanNodeOperator operator) {}
+
+  private record RemoteStage(List<PhysicalPlan> nodes, StageOutput output) {}
+
+  private final List<LocalOperator> operators = new ArrayList<>();
+  private final List<RemoteStage> stages = new ArrayList<>();
+
+  void addOperator(PhysicalPlan node, PlanNodeOperator operator) {
+    operators.add(new LocalOperator(node, operator));
+  }
+
+  /** {@code nodes} are in the order of the stage's encoded plan. */
+  void addStage(List<PhysicalPlan> nodes, StageOutput output) {
+    stages.add(new RemoteStage(nodes, output));
+  }
+
+  /** Operators below an Exchange have no figures: their last pages go to other nodes (Q4). */
+  List<String> describePlan(PhysicalPlan plan) {
+    IdentityHashMap<PhysicalPlan, String> annotations = new IdentityHashMap<>();
+    for (LocalOperator local : operators) {
+      annotations.put(
+          local.node(),
+          " (%s)".formatted(formatStatistics(List.of(local.operator().getStatistics()))));
+    }
+    for (RemoteStage stage : stages) {
+      List<List<OperatorStatistics>> fragments = stage.output().getStatistics();
+      for (int index = 0; index < stage.nodes().size(); index++) {
+        int nodeIndex = index;
+        String figures =
+            formatStatistics(Lists.transform(fragments, fragment -> fragment.get(nodeIndex)));
+        annotations.put(
+            stage.nodes().get(index), " (fragments=%d %s)".formatted(fragments.size(), figures));
+      }
+    }
+    return PlanPrinter.printPlan(plan, node -> annotations.getOrDefault(node, ""));
+  }
+
+  /** Rows are summed over the fragments; time and memory are the highest of any. */
+  private static String formatStatistics(List<OperatorStatistics> statistics) {
+    long scannedRowCount =
+        statistics.stream().mapToLong(OperatorStatistics::getScannedRowCount).sum();
+    return String.format(
+        Locale.ROOT,
+        "%srows=%d time=%.3fms memoryBytes=%d",
+        scannedRowCount > 0 ? "scannedRows=" + scannedRowCount + " " : "",
+        statistics.stream().mapToLong(OperatorStatistics::getOutputRowCount).sum(),
+        statistics.stream().mapToLong(OperatorStatistics::getElapsedNanos).max().orElse(0) / 1e6,
+        statistics.stream().mapToLong(OperatorStatistics::getPeakMemoryBytes).max().orElse(0));
+  }
+}

@@ -1,0 +1,30 @@
+package io.yardmaster.query.execution;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.engine.expression.ExpressionCompiler;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.plan.DistributionLimits;
+import io.yardmaster.query.plan.Fragmenter;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.SizeFeedback;
+import io.yardmaster.query.pruning.ScanPruner;
+
+/** What all queries of one coordinator share. Every component is thread-safe. */
+record ExecutionServices(
+    EventLoop clock,
+    ScanPruner pruner,
+    DistributionLimits distributionLimits,
+    long maxGatherBytes,
+    long resultBufferBytes,
+    AdmissionController admission,
+    StageDispatcher dispatcher,
+    ExpressionCompiler compiler,
+    QueryMemory memory,
+    Counter restartCounter) {
+  PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {
+    return new Fragmenter(image, pruner, distributionLimits, feedback).createPhysicalPlan(plan);
+  }
+}

@@ -1,0 +1,87 @@
+package io.yardmaster.query.execution;
+
+import io.yardmaster.protocol.Output;
+import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.dispatch.NodeScan;
+import io.yardmaster.query.dispatch.Stage;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.pruning.PartitionScan;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/** The plan nodes that all fragments of one stage share. Immutable once constructed. */
+final class FragmentTemplate implements Stage.PlanFactory {
+  private final List<PhysicalPlan> physicalNodes = new ArrayList<>();
+  private final List<PlanNode> encodedNodes = new ArrayList<>();
+  private final List<Stage> sources = new ArrayList<>();
+  private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
+  private List<PartitionScan> partitions = List.of();
+
+  /** Encodes {@code root} and what is below it in the same fragment. */
+  FragmentTemplate(
+      PhysicalPlan root, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+    this.broadcastRows = broadcastRows;
+    appendNode(root);
+  }
+
+  /** Returns the operators in the order of the encoded plan, and so of its statistics. */
+  List<PhysicalPlan> getPhysicalNodes() {
+    return physicalNodes;
+  }
+
+  Stage createStage(Output output) {
+    return new Stage(partitions, sources, output, this);
+  }
+
+  @Override
+  public Plan createPlan(NodeScan scan, List<List<PlanNode.Exchange.Source>> streams) {
+    Plan.Builder plan = Plan.newBuilder().addScanReplicas(scan.toScanReplicas());
+    Iterator<List<PlanNode.Exchange.Source>> remainingStreams = streams.iterator();
+    for (PlanNode node : encodedNodes) {
+      plan.addNodes(
+          node.hasExchange()
+              ? PlanNode.newBuilder()
+                  .setExchange(
+                      node.getExchange().toBuilder().addAllSources(remainingStreams.next()))
+                  .build()
+              : node);
+    }
+    return plan.build();
+  }
+
+  private void appendNode(PhysicalPlan node) {
+    PlanNode.Builder encoded =
+        switch (node) {
+          case PhysicalPlan.Operation operation -> {
+            PlanNode.Builder operator = PlanNodes.encodeOperator(operation.operator());
+            for (PhysicalPlan input : operation.inputs()) {
+              appendNode(input);
+              operator.addInputs(encodedNodes.size() - 1);
+            }
+            yield operator;
+          }
+          case PhysicalPlan.TableScan scan -> {
+            partitions = scan.partitions();
+            yield PlanNode.newBuilder()
+                .setScan(PlanNodes.encodeScan(scan.scan().columns(), scan.getConjuncts()));
+          }
+          case PhysicalPlan.Broadcast broadcast ->
+              PlanNode.newBuilder().setValues(broadcastRows.apply(broadcast));
+          case PhysicalPlan.Exchange exchange -> {
+            sources.add(
+                new FragmentTemplate(exchange.input(), broadcastRows)
+                    .createStage(exchange.output()));
+            yield PlanNode.newBuilder()
+                .setExchange(PlanNode.Exchange.newBuilder().addAllTypes(exchange.getTypes()));
+          }
+          case PhysicalPlan.Gather _ ->
+              throw new IllegalArgumentException("A fragment cannot contain a Gather");
+        };
+    physicalNodes.add(node);
+    encodedNodes.add(encoded.build());
+  }
+}

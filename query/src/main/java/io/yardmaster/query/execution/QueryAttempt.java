@@ -1,0 +1,153 @@
+package io.yardmaster.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.operator.MemoryReservation;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.plan.PlanNodeOperator;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.dispatch.DispatchContext;
+import io.yardmaster.query.operator.LocalOperatorFactory;
+import io.yardmaster.query.plan.PhysicalPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a physical plan: the coordinator's operators, and their memory. */
+final class QueryAttempt implements AutoCloseable {
+  private final ExecutionServices services;
+  private final PhysicalPlan plan;
+  private final QueryControl control;
+  private final MemoryPool memory;
+  private final LocalOperatorFactory operatorFactory;
+  private final StageLauncher launcher;
+  private final ExecutionProfile profile = new ExecutionProfile();
+  private final List<Operator> operators = new ArrayList<>();
+  private final List<MemoryReservation> reservations = new ArrayList<>();
+  private final Queue<Batch> bufferedBatches = new ArrayDeque<>(2);
+  private @Nullable Operator root;
+  private boolean canRestart = true;
+
+  QueryAttempt(
+      ExecutionServices services,
+      PhysicalPlan plan,
+      DispatchContext dispatchContext,
+      QueryControl control) {
+    this.services = services;
+    this.plan = plan;
+    this.control = control;
+    this.memory = services.memory().createQueryPool();
+    this.operatorFactory = new LocalOperatorFactory(services.compiler(), control::checkRunning);
+    this.launcher = new StageLauncher(services.dispatcher(), dispatchContext, control, profile);
+  }
+
+  /**
+   * Computes the start of the result. A small result is then complete, so a failure anywhere in it
+   * comes before the client has seen a row. Only this method throws {@link LargeInputException}.
+   */
+  void fillBuffer() {
+    computeBroadcasts(plan);
+    root = createOperator(plan);
+    long byteCount = 0;
+    for (Batch batch = computeBatch(); batch != null; batch = computeBatch()) {
+      bufferedBatches.add(batch);
+      byteCount += batch.getRetainedBytes() + batch.getRowCount();
+      if (byteCount > services.resultBufferBytes()) {
+        break;
+      }
+    }
+    canRestart = false;
+  }
+
+  @Nullable Batch readBatch() {
+    control.checkRunning();
+    return bufferedBatches.isEmpty() ? computeBatch() : bufferedBatches.remove();
+  }
+
+  List<String> describeExecution() {
+    return profile.describePlan(plan);
+  }
+
+  @Override
+  public void close() {
+    operators.forEach(Operator::close);
+    reservations.forEach(MemoryReservation::release);
+  }
+
+  private @Nullable Batch computeBatch() {
+    Batch batch = requireNonNull(root).readBatch();
+    // Columns are computed on first use, and their errors must come from this call.
+    for (int column = 0; batch != null && column < batch.getColumnCount(); column++) {
+      var _ = batch.getColumn(column);
+    }
+    return batch;
+  }
+
+  /** Broadcasts come first, because no plan can go on with one that is too large. */
+  private void computeBroadcasts(PhysicalPlan node) {
+    node.getInputs().forEach(this::computeBroadcasts);
+    if (node instanceof PhysicalPlan.Broadcast broadcast) {
+      launcher.addBroadcast(broadcast, computeRows(broadcast));
+    }
+  }
+
+  private PlanNode.Values computeRows(PhysicalPlan.Broadcast broadcast) {
+    MemoryReservation reservation = createReservation();
+    Operator input = createOperator(broadcast.input());
+    PlanNode.Values.Builder values = PlanNode.Values.newBuilder().addAllTypes(input.getTypes());
+    long byteCount = 0;
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      ColumnBatch encoded = BatchCodec.encode(batch);
+      byteCount += Math.max(encoded.getSerializedSize(), batch.getRowCount());
+      if (byteCount > broadcast.maxBytes()) {
+        throw new LargeInputException(broadcast.assumedSmall());
+      }
+      reservation.resize(byteCount);
+      values.addBatches(encoded);
+    }
+    return values.build();
+  }
+
+  private PlanNodeOperator createOperator(PhysicalPlan node) {
+    MemoryReservation reservation = createReservation();
+    List<PlanNodeOperator> inputs = new ArrayList<>();
+    Operator operator =
+        switch (node) {
+          case PhysicalPlan.Operation operation -> {
+            operation.inputs().forEach(input -> inputs.add(createOperator(input)));
+            yield operatorFactory.createOperator(operation.operator(), inputs, reservation);
+          }
+          case PhysicalPlan.Gather gather ->
+              new GatherOperator(
+                  gather.getTypes(),
+                  () -> launcher.openStage(gather, reservation),
+                  byteCount -> checkGatheredBytes(gather, byteCount));
+          case PhysicalPlan.TableScan _, PhysicalPlan.Broadcast _, PhysicalPlan.Exchange _ ->
+              throw new IllegalArgumentException(
+                  "Only storage nodes run " + node.getClass().getSimpleName());
+        };
+    PlanNodeOperator monitored =
+        new PlanNodeOperator(
+            operator, inputs, reservation, control::checkRunning, services.clock()::nanoTime);
+    operators.add(monitored);
+    profile.addOperator(node, monitored);
+    return monitored;
+  }
+
+  private void checkGatheredBytes(PhysicalPlan.Gather gather, long byteCount) {
+    if (byteCount > services.maxGatherBytes() && gather.assumedSmall() != null && canRestart) {
+      throw new LargeInputException(gather.assumedSmall());
+    }
+  }
+
+  private MemoryReservation createReservation() {
+    reservations.add(memory.createReservation());
+    return reservations.getLast();
+  }
+}

@@ -1,0 +1,143 @@
+package io.yardmaster.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.dispatch.DispatchContext;
+import io.yardmaster.query.dispatch.ReplicaFailures;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.SizeFeedback;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query, from admission to its last batch.
+ *
+ * <p>Until it has returned a row, a query can start again from nothing, at the same image: with
+ * another plan if an input was larger than assumed, or without the nodes that failed it. After the
+ * first row a restart could repeat rows, so the query fails instead.
+ */
+final class RunningQuery implements QueryResult {
+  private static final int MAX_NODE_FAILURE_RESTARTS = 8;
+
+  /** The waits before all replicas are tried again; a node may have been restarting or busy. */
+  private static final ImmutableList<Duration> REFUSAL_BACKOFFS =
+      ImmutableList.of(Duration.ofMillis(50), Duration.ofMillis(450));
+
+  private final ExecutionServices services;
+  private final LogicalPlan plan;
+  private final QueryOptions options;
+  private final QueryControl control;
+  private final DispatchContext dispatchContext;
+  private final SizeFeedback feedback = new SizeFeedback();
+  private AdmissionQueue.@Nullable Ticket ticket;
+  private @Nullable QueryAttempt attempt;
+  private int nodeFailureCount;
+  private int refusalCount;
+
+  RunningQuery(
+      ExecutionServices services, LogicalPlan plan, MetadataImage image, QueryOptions options) {
+    this.services = services;
+    this.plan = plan;
+    this.options = options;
+    this.control = new QueryControl(services.clock(), options.timeout());
+    this.dispatchContext =
+        new DispatchContext(image, control.getDeadlineNanos(), new ReplicaFailures());
+  }
+
+  @Override
+  public @Nullable Batch nextBatch() {
+    try {
+      return attempt == null ? readFirstBatch() : attempt.readBatch();
+    } catch (RuntimeException e) {
+      close();
+      throw e instanceof EngineException failure ? translateFailure(failure) : e;
+    }
+  }
+
+  @Override
+  public void cancel() {
+    control.cancel();
+  }
+
+  @Override
+  public List<String> describeExecution() {
+    return requireNonNull(attempt, "The query has not started").describeExecution();
+  }
+
+  @Override
+  public void close() {
+    control.cancel();
+    if (attempt != null) {
+      attempt.close();
+    }
+  }
+
+  /** The slot is held only until the first batch, so that slow readers cannot occupy all slots. */
+  private @Nullable Batch readFirstBatch() {
+    try {
+      while (true) {
+        QueryAttempt current = startAttempt();
+        try {
+          current.fillBuffer();
+          return current.readBatch();
+        } catch (LargeInputException e) {
+          current.close();
+          feedback.markLarge(e.getOperator());
+        } catch (YardmasterException e) {
+          current.close();
+          prepareRestart(e);
+        }
+        services.restartCounter().increment();
+      }
+    } finally {
+      if (ticket != null) {
+        ticket.release();
+      }
+    }
+  }
+
+  private QueryAttempt startAttempt() {
+    PhysicalPlan physicalPlan =
+        services.createPhysicalPlan(plan, dispatchContext.image(), feedback);
+    AdmissionQueue queue = ticket == null ? services.admission().selectQueue(physicalPlan) : null;
+    if (queue != null) {
+      ticket = queue.requestTicket(options.user());
+      control.awaitResult(ticket.getAdmission());
+    }
+    attempt = new QueryAttempt(services, physicalPlan, dispatchContext, control);
+    return attempt;
+  }
+
+  /** Throws {@code failure} unless another attempt may succeed. */
+  private void prepareRestart(YardmasterException failure) {
+    if (failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE
+        && refusalCount < REFUSAL_BACKOFFS.size()) {
+      control.sleep(REFUSAL_BACKOFFS.get(refusalCount++));
+      dispatchContext.failures().clear();
+    } else if (failure.getCode() != ErrorCode.UNAVAILABLE
+        || ++nodeFailureCount > MAX_NODE_FAILURE_RESTARTS) {
+      throw failure;
+    }
+  }
+
+  private static YardmasterException translateFailure(EngineException failure) {
+    ErrorCode code =
+        switch (failure.getStatus()) {
+          case EVALUATION_ERROR -> ErrorCode.EVALUATION_ERROR;
+          case MEMORY_LIMIT -> ErrorCode.MEMORY_LIMIT;
+          case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
+          default -> ErrorCode.INTERNAL_ERROR;
+        };
+    return new YardmasterException(code, failure.getMessage(), failure);
+  }
+}

@@ -1,0 +1,206 @@
+package io.yardmaster.query.plan;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
+import io.yardmaster.planner.plan.LogicalPlan.Join;
+import io.yardmaster.planner.plan.LogicalPlan.Project;
+import io.yardmaster.planner.plan.LogicalPlan.Sort;
+import io.yardmaster.protocol.Output;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.plan.PhysicalPlan.Operation;
+import io.yardmaster.query.pruning.ScanPruner;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where each operator of a logical plan runs, for the partitions of one image. */
+public final class Fragmenter {
+  /** A join input with a higher estimate is not even tried as a broadcast. */
+  private static final double MAX_BROADCAST_ROW_COUNT = 100_000;
+
+  /** Bounds the copies of one broadcast that the coordinator queues at once. */
+  private static final long MAX_TOTAL_BROADCAST_BYTES = 64 << 20;
+
+  /** So few rows are cheaper to join on the coordinator than to send the other input to. */
+  private static final double MAX_GATHERED_PROBE_ROW_COUNT = 1_000;
+
+  private static final long MAX_DIMENSION_ROW_COUNT = 20_000;
+
+  private final ScanPlanner scanPlanner;
+  private final DistributionLimits limits;
+  private final SizeFeedback feedback;
+  private final int workerCount;
+
+  public Fragmenter(
+      MetadataImage image, ScanPruner pruner, DistributionLimits limits, SizeFeedback feedback) {
+    this.scanPlanner = new ScanPlanner(image, pruner);
+    this.limits = limits;
+    this.feedback = feedback;
+    this.workerCount = Math.min(limits.shuffleWidth(), image.nodes().size());
+  }
+
+  public PhysicalPlan createPhysicalPlan(LogicalPlan plan) {
+    return distribute(plan, false).gatherRows(null).plan();
+  }
+
+  /** With {@code feedsLargeJoin}, the rows stay on storage nodes even if that takes a shuffle. */
+  private Subplan distribute(LogicalPlan plan, boolean feedsLargeJoin) {
+    return switch (plan) {
+      case LogicalPlan.Scan scan -> scanPlanner.planScan(scan);
+      case LogicalPlan.Filter filter ->
+          distribute(filter.input(), feedsLargeJoin).addOperator(filter);
+      case Project project -> addProject(distribute(project.input(), feedsLargeJoin), project);
+      case Aggregate aggregate -> distributeAggregate(aggregate, feedsLargeJoin);
+      case Join join -> distributeJoin(join, feedsLargeJoin);
+      case Sort sort -> distributeSort(sort);
+      case LogicalPlan.Values _, LogicalPlan.UnionAll _, LogicalPlan.Window _ ->
+          Subplan.onCoordinator(
+              new Operation(
+                  plan, plan.getInputs().stream().map(this::createPhysicalPlan).toList()));
+    };
+  }
+
+  private Subplan distributeSort(Sort sort) {
+    Subplan input = distribute(sort.input(), false);
+    if (input.isDistributed() && sort.limit().isPresent()) {
+      long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit().getAsLong());
+      input = input.addOperator(new Sort(sort.input(), sort.keys(), 0, OptionalLong.of(rowCount)));
+    }
+    return input.gatherRows(null).addOperator(sort);
+  }
+
+  private Subplan distributeAggregate(Aggregate aggregate, boolean feedsLargeJoin) {
+    boolean isLarge =
+        feedback.isLarge(aggregate) || (feedsLargeJoin && !aggregate.groupColumns().isEmpty());
+    EagerAggregation eager =
+        isLarge ? null : EagerAggregation.tryRewrite(aggregate, this::findDimension);
+    if (eager != null) {
+      Subplan facts =
+          addProject(distribute(eager.factProject().input(), false), eager.factProject());
+      return addAggregate(facts, eager.partial())
+          .gatherRows(aggregate)
+          .addOperator(eager.join(), createPhysicalPlan(eager.join().right()))
+          .addOperator(eager.mergeProject())
+          .addOperator(eager.merge());
+    }
+    Subplan input = distribute(aggregate.input(), isLarge);
+    if (!SplitAggregate.isSupportedByNodes(aggregate.calls())) {
+      return addAggregate(input.gatherRows(null), aggregate);
+    }
+    if (input.hasWholeGroups(aggregate.groupColumns())) {
+      return addAggregate(input, aggregate);
+    }
+    SplitAggregate split = SplitAggregate.split(aggregate);
+    Subplan partial = addAggregate(input, split.partial());
+    if (!isLarge) {
+      return addAggregate(partial.gatherRows(aggregate), split.merge());
+    }
+    if (aggregate.groupColumns().isEmpty()) {
+      return mergeDistinctValues(partial, split);
+    }
+    return addAggregate(
+        partial.shuffleRows(split.merge().groupColumns(), workerCount), split.merge());
+  }
+
+  /**
+   * Finishes an aggregate without groups that has many DISTINCT values. If all its DISTINCT calls
+   * have the same arguments, each worker takes a share of the values, and the results add up.
+   */
+  private Subplan mergeDistinctValues(Subplan partial, SplitAggregate split) {
+    Aggregate merge = split.merge();
+    List<Integer> valueColumns = SplitAggregate.listIndexes(split.partial().groupColumns().size());
+    Aggregate total = SplitAggregate.combineDisjointResults(merge);
+    if (total == null
+        || valueColumns.isEmpty()
+        || merge.calls().stream()
+            .anyMatch(call -> call.distinct() && !call.arguments().containsAll(valueColumns))) {
+      return addAggregate(partial.gatherRows(null), merge);
+    }
+    return addAggregate(
+        addAggregate(partial.shuffleRows(valueColumns, workerCount), merge).gatherRows(null),
+        total);
+  }
+
+  private Subplan distributeJoin(Join join, boolean feedsLargeJoin) {
+    if (!isExpectedWithin(join.right(), MAX_BROADCAST_ROW_COUNT)) {
+      return distributeLargeJoin(
+          join, distribute(join.left(), true), distribute(join.right(), true));
+    }
+    Subplan left = distribute(join.left(), feedsLargeJoin);
+    Subplan right = distribute(join.right(), false);
+    if (!left.isDistributed()
+        || (!feedsLargeJoin && isExpectedWithin(join.left(), MAX_GATHERED_PROBE_ROW_COUNT))) {
+      return left.gatherRows(join.left()).addOperator(join, right.gatherRows(join.right()).plan());
+    }
+    if (keepsUnmatchedRightRows(join)) {
+      return distributeLargeJoin(join, left, right);
+    }
+    long maxBytes =
+        Math.min(limits.maxBroadcastBytes(), MAX_TOTAL_BROADCAST_BYTES / left.maxFragmentCount());
+    return left.addOperator(
+        join, new PhysicalPlan.Broadcast(right.gatherRows(null).plan(), join.right(), maxBytes));
+  }
+
+  private Subplan distributeLargeJoin(Join join, Subplan left, Subplan right) {
+    // A NULL key on either side of a mark join decides the marks of rows with any other key.
+    boolean canShuffle = !join.keys().isEmpty() && join.kind() != PlanNode.Join.Kind.MARK;
+    boolean canReplicate =
+        !keepsUnmatchedRightRows(join) && left.maxFragmentCount() <= limits.shuffleWidth();
+    if (!left.isDistributed() || !right.isDistributed() || !(canShuffle || canReplicate)) {
+      return left.gatherRows(null).addOperator(join, right.gatherRows(null).plan());
+    }
+    double replicatedRowCount =
+        Math.max(join.right().estimatedRowCount(), MAX_BROADCAST_ROW_COUNT)
+            * left.maxFragmentCount();
+    if (canReplicate && (!canShuffle || replicatedRowCount < join.left().estimatedRowCount())) {
+      Output copies = Output.newBuilder().setDistribution(Output.Distribution.BROADCAST).build();
+      return left.addOperator(join, new PhysicalPlan.Exchange(right.plan(), copies));
+    }
+    List<Integer> leftKeys = Lists.transform(join.keys(), PlanNode.Join.Key::getLeftColumn);
+    List<Integer> rightKeys = Lists.transform(join.keys(), PlanNode.Join.Key::getRightColumn);
+    Subplan joined =
+        left.shuffleRows(leftKeys, workerCount)
+            .addOperator(join, right.shuffleRows(rightKeys, workerCount).plan());
+    // Unmatched right rows have NULL as their left key, on every worker.
+    return keepsUnmatchedRightRows(join)
+        ? new Subplan(joined.plan(), joined.location(), null, workerCount)
+        : joined;
+  }
+
+  private EagerAggregation.@Nullable Side findDimension(Join join) {
+    long leftRowCount = scanPlanner.countTableRows(join.left(), MAX_DIMENSION_ROW_COUNT);
+    long rightRowCount = scanPlanner.countTableRows(join.right(), MAX_DIMENSION_ROW_COUNT);
+    if (Math.min(leftRowCount, rightRowCount) > MAX_DIMENSION_ROW_COUNT) {
+      return null;
+    }
+    return leftRowCount < rightRowCount ? EagerAggregation.Side.LEFT : EagerAggregation.Side.RIGHT;
+  }
+
+  private boolean isExpectedWithin(LogicalPlan plan, double maxRowCount) {
+    return plan.estimatedRowCount() <= maxRowCount && !feedback.isLarge(plan);
+  }
+
+  /** Such a join cannot have a copy of its right input in each fragment. */
+  private static boolean keepsUnmatchedRightRows(Join join) {
+    return join.kind() == PlanNode.Join.Kind.RIGHT || join.kind() == PlanNode.Join.Kind.FULL;
+  }
+
+  private static Subplan addAggregate(Subplan input, Aggregate aggregate) {
+    return input.addOperator(aggregate, aggregate.groupColumns()::indexOf);
+  }
+
+  private static Subplan addProject(Subplan input, Project project) {
+    return input.addOperator(
+        project,
+        index ->
+            Iterables.indexOf(
+                project.expressions(),
+                output ->
+                    output instanceof Expr.ColumnReference column && column.index() == index));
+  }
+}

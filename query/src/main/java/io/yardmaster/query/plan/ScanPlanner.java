@@ -1,0 +1,96 @@
+package io.yardmaster.query.plan;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.query.pruning.ScanPruner;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves logical scans against one image. */
+final class ScanPlanner {
+  private final MetadataImage image;
+  private final ScanPruner pruner;
+
+  ScanPlanner(MetadataImage image, ScanPruner pruner) {
+    this.image = image;
+    this.pruner = pruner;
+  }
+
+  /** A scan that has nothing to read becomes an empty relation, and calls no node. */
+  Subplan planScan(LogicalPlan.Scan scan) {
+    Table table = image.catalog().getTable(scan.tableId());
+    List<Expr> conjuncts = scan.predicate() == null ? List.of() : scan.predicate().getConjuncts();
+    List<PartitionScan> partitions =
+        pruner.selectPartitions(image, table, scan.columns(), conjuncts);
+    if (!scan.partitionNames().isEmpty()) {
+      Set<String> names = Set.copyOf(scan.partitionNames());
+      partitions =
+          partitions.stream()
+              .filter(partition -> names.contains(partition.partition().definition().getName()))
+              .toList();
+    }
+    if (partitions.isEmpty()) {
+      return Subplan.onCoordinator(
+          new PhysicalPlan.Operation(new LogicalPlan.Values(scan.types(), List.of()), List.of()));
+    }
+    int tabletCount = PartitionScan.countTablets(partitions);
+    return new Subplan(
+        new PhysicalPlan.TableScan(scan, table, partitions),
+        Subplan.Location.SCAN_NODES,
+        findTabletKey(scan, table.definition(), partitions.size(), tabletCount),
+        Math.min(tabletCount, image.nodes().size()));
+  }
+
+  /**
+   * Returns the stored rows of the table that {@code plan} only filters and projects. For any other
+   * plan, and for a table above {@code maxRowCount}, returns some higher number.
+   */
+  long countTableRows(LogicalPlan plan, long maxRowCount) {
+    return switch (plan) {
+      case LogicalPlan.Filter _, LogicalPlan.Project _ ->
+          countTableRows(plan.getInputs().getFirst(), maxRowCount);
+      case LogicalPlan.Scan scan -> {
+        long rowCount = 0;
+        Iterator<PartitionIndex.Entry> entries =
+            image.catalog().getTable(scan.tableId()).partitions().getEntries().iterator();
+        while (entries.hasNext() && rowCount <= maxRowCount) {
+          rowCount += image.getPartition(entries.next().id()).rowCount();
+        }
+        yield rowCount;
+      }
+      default -> Long.MAX_VALUE;
+    };
+  }
+
+  /** Returns the scanned columns that decide which of the selected tablets holds a row, or null. */
+  private static @Nullable List<Integer> findTabletKey(
+      LogicalPlan.Scan scan, TableDefinition table, int partitionCount, int tabletCount) {
+    List<Integer> columnIds = new ArrayList<>();
+    if (partitionCount > 1) {
+      columnIds.addAll(table.getPartitioning().getColumnIdsList());
+    }
+    if (tabletCount > partitionCount) {
+      if (table.getDistribution().getColumnIdsCount() == 0) {
+        return null;
+      }
+      columnIds.addAll(table.getDistribution().getColumnIdsList());
+    }
+    List<Integer> keyColumns = ScanPruner.findColumns(columnIds, scan.columns());
+    for (int column : keyColumns) {
+      // -0 and 0 form one group, but hash to different buckets.
+      if (column < 0 || Types.isFloatingPoint(scan.columns().get(column).getType())) {
+        return null;
+      }
+    }
+    return keyColumns;
+  }
+}

@@ -1,0 +1,35 @@
+package io.yardmaster.query.pruning;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.Partition;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+
+/**
+ * The part of one partition that a scan reads, at the partition's visible version.
+ *
+ * @param buckets ascending, and not empty
+ * @param conjuncts those of the scan's predicate that the partition's bounds do not imply
+ */
+public record PartitionScan(Partition partition, IntList buckets, List<Expr> conjuncts) {
+  public static int countTablets(List<PartitionScan> partitions) {
+    int tabletCount = 0;
+    for (PartitionScan partition : partitions) {
+      tabletCount += partition.buckets.size();
+    }
+    return tabletCount;
+  }
+
+  /** Returns about how many rows the selected tablets store. */
+  public static long estimateRowCount(List<PartitionScan> partitions) {
+    long rowCount = 0;
+    for (PartitionScan partition : partitions) {
+      rowCount += partition.estimateRowsPerTablet() * partition.buckets.size();
+    }
+    return rowCount;
+  }
+
+  public long estimateRowsPerTablet() {
+    return partition.rowCount() / partition.layout().getBucketCount();
+  }
+}

@@ -1,0 +1,125 @@
+package io.yardmaster.query.pruning;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Selects the partitions and buckets of a table scan. Thread-safe. */
+public final class ScanPruner {
+  private record BoundedPartition(long id, List<List<ColumnBounds>> bounds) {}
+
+  /** Keyed by identity. Loads keep a {@link Table}, and its entry goes once DDL has replaced it. */
+  private final Cache<Table, List<BoundedPartition>> boundsByTable =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  /**
+   * Returns what can hold a row that satisfies all {@code conjuncts}, in partition order.
+   *
+   * @param columns the columns that the conjuncts refer to by index
+   */
+  public List<PartitionScan> selectPartitions(
+      MetadataImage image, Table table, List<Column> columns, List<Expr> conjuncts) {
+    TableDefinition definition = table.definition();
+    List<Integer> partitionColumns =
+        findColumns(definition.getPartitioning().getColumnIdsList(), columns);
+    List<BoundsMatcher> matchers = new ArrayList<>(conjuncts.size());
+    for (Expr conjunct : conjuncts) {
+      matchers.add(BoundsMatcher.compile(conjunct, partitionColumns));
+    }
+    BucketPruner bucketPruner =
+        new BucketPruner(
+            conjuncts,
+            findColumns(definition.getDistribution().getColumnIdsList(), columns),
+            Lists.transform(columns, Column::getType));
+    IntPredicate isKeyColumn =
+        column ->
+            table.getColumnIndex(columns.get(column).getColumnId())
+                < definition.getKeyColumnCount();
+
+    List<PartitionScan> selected = new ArrayList<>();
+    for (BoundedPartition candidate : boundsByTable.get(table, ScanPruner::decodeBounds)) {
+      if (isExcluded(candidate, matchers)) {
+        continue;
+      }
+      Partition partition = image.getPartition(candidate.id());
+      if (!partition.isEmpty()) {
+        IntList buckets = bucketPruner.selectBuckets(partition.layout().getBucketCount());
+        selected.add(
+            new PartitionScan(
+                partition, buckets, removeImplied(conjuncts, matchers, candidate, isKeyColumn)));
+      }
+    }
+    return selected;
+  }
+
+  private static boolean isExcluded(BoundedPartition partition, List<BoundsMatcher> matchers) {
+    for (BoundsMatcher matcher : matchers) {
+      if (matcher.matchAlternatives(partition.bounds()) == Match.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Removes what the bounds imply. A node seeks on a key column only after equalities on all
+   * earlier ones (Q2), so implied equalities stay if a condition on a key column remains.
+   */
+  private static List<Expr> removeImplied(
+      List<Expr> conjuncts,
+      List<BoundsMatcher> matchers,
+      BoundedPartition partition,
+      IntPredicate isKeyColumn) {
+    List<Expr> remaining = new ArrayList<>(conjuncts.size());
+    List<Expr> impliedEqualities = new ArrayList<>();
+    for (int index = 0; index < conjuncts.size(); index++) {
+      Expr conjunct = conjuncts.get(index);
+      if (matchers.get(index).matchAlternatives(partition.bounds()) != Match.ALL) {
+        remaining.add(conjunct);
+      } else if (conjunct instanceof Expr.Call call && call.function().equals("equal")) {
+        impliedEqualities.add(conjunct);
+      }
+    }
+    if (!impliedEqualities.isEmpty()
+        && remaining.stream().anyMatch(conjunct -> ColumnUsage.usesColumn(conjunct, isKeyColumn))) {
+      remaining.addAll(impliedEqualities);
+    }
+    return remaining;
+  }
+
+  /** Returns the index in {@code columns} of each of {@code columnIds}, or -1. */
+  public static List<Integer> findColumns(List<Integer> columnIds, List<Column> columns) {
+    List<Integer> scannedIds = Lists.transform(columns, Column::getColumnId);
+    return List.copyOf(Lists.transform(columnIds, scannedIds::indexOf));
+  }
+
+  private static List<BoundedPartition> decodeBounds(Table table) {
+    List<DataType> types =
+        table.definition().getPartitioning().getColumnIdsList().stream()
+            .map(
+                columnId ->
+                    table
+                        .definition()
+                        .getColumns(table.getColumnIndex(columnId))
+                        .getColumn()
+                        .getType())
+            .toList();
+    return table.partitions().getEntries().stream()
+        .map(
+            entry ->
+                new BoundedPartition(
+                    entry.id(), ColumnBounds.fromDefinition(entry.definition(), types)))
+        .toList();
+  }
+}

@@ -1,0 +1,262 @@
+package io.yardmaster.query.execution;
+
+import static io.yardmaster.query.testing.Plans.compareColumn;
+import static io.yardmaster.query.testing.Plans.joinOnHub;
+import static io.yardmaster.query.testing.Plans.scanTable;
+import static io.yardmaster.query.testing.Plans.sumWeights;
+import static io.yardmaster.query.testing.TestWarehouse.DAY;
+import static io.yardmaster.query.testing.TestWarehouse.HUB;
+import static io.yardmaster.query.testing.TestWarehouse.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
+import io.yardmaster.query.testing.Plans;
+import io.yardmaster.query.testing.TestWarehouse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DistributedQueryExecutorTest {
+  private final TestWarehouse warehouse = new TestWarehouse();
+  private final Table events = warehouse.createDailyTable("events");
+  private final Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
+  private final ExecutorFixture fixture =
+      new ExecutorFixture(
+          warehouse, Settings.DEFAULTS.with(QuerySettings.RESULT_BUFFER_BYTES, "1KiB"));
+
+  @BeforeEach
+  void loadRows() {
+    warehouse.loadRandomRows(events, 1_000, new Random(1));
+    warehouse.loadRandomRows(hubs, 20, new Random(2));
+  }
+
+  @Test
+  void answersALookUpWithOneCallThatKeepsTheWholeKeyPrefix() {
+    LogicalPlan plan =
+        scanTable(events, compareColumn(DAY, "equal", 3), compareColumn(ID, "equal", 7));
+
+    assertCorrectResult(fixture, plan);
+
+    assertThat(fixture.nodes.takeExecuteRequests()).hasSize(1);
+    assertThat(explainPlan(plan))
+        .contains("partitions=1/8 tablets=1", "equal(day, 3)", "equal(id, 7)");
+  }
+
+  @Test
+  void pushesDownPartialAggregatesAndDropsImpliedPredicates() {
+    LogicalPlan plan =
+        sumWeights(
+            scanTable(
+                events,
+                compareColumn(DAY, "greater", 1),
+                compareColumn(DAY, "less", 5),
+                compareColumn(HUB, "less", 4)),
+            HUB);
+
+    assertThat(explainPlan(plan))
+        .isEqualTo(
+            """
+            Aggregate groups=[hub] calls=[$3=SUM($1), $4=SUM($2)]
+              Gather from storage nodes
+                Aggregate groups=[hub] calls=[$1=COUNT(), $2=SUM(weight)]
+                  Scan events partitions=3/8 tablets=18 columns=[day, id, hub, weight] predicates=[less(hub, 4)]\
+            """);
+  }
+
+  @Test
+  void callsAsFewNodesAsCoverTheTablets() {
+    assertCorrectResult(fixture, sumWeights(scanTable(events), HUB));
+
+    assertThat(fixture.nodes.takeExecuteRequests()).hasSize(2);
+  }
+
+  @Test
+  void callsNoNodeForAnEmptyTable() {
+    Table emptyTable = warehouse.createDailyTable("empty");
+
+    assertThat(fixture.runQuery(sumWeights(scanTable(emptyTable)))).containsExactly("[0, null]");
+    assertThat(fixture.nodes.takeExecuteRequests()).isEmpty();
+  }
+
+  @Test
+  void aggregatesBelowAJoinWithADimensionTable() {
+    LogicalPlan plan = sumWeights(joinOnHub(scanTable(events), scanTable(hubs)), 4 + HUB);
+
+    assertCorrectResult(fixture, plan);
+
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .flatMap(request -> request.getExecuteFragment().getPlan().getNodesList())
+        .noneMatch(PlanNode::hasJoin)
+        .anyMatch(PlanNode::hasAggregate);
+  }
+
+  @Test
+  void switchesToAShuffleWhenABroadcastIsLargerThanEstimated() {
+    ExecutorFixture limited =
+        new ExecutorFixture(
+            warehouse, Settings.DEFAULTS.with(QuerySettings.MAX_BROADCAST_BYTES, "100"));
+    LogicalPlan plan = joinOnHub(scanTable(events), scanTable(hubs));
+    QueryResult result = limited.openResult(plan);
+
+    List<String> rows = limited.awaitRows(limited.startReader(result));
+
+    assertThat(rows).isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    assertThat(explainPlan(plan)).contains("Broadcast");
+    assertThat(String.join("\n", result.describeExecution()))
+        .contains("Exchange HASH", "fragments=5 rows=" + rows.size());
+  }
+
+  @Test
+  void refusesWithTheTabletAndTheReasonOfEachReplica() {
+    fixture.nodes.setBehavior(Behavior.UNREACHABLE, 1, 2);
+    fixture.nodes.setBehavior(Behavior.BUSY, 3);
+    long tabletId =
+        warehouse
+            .getImage()
+            .getPartition(hubs.partitions().getEntries().getFirst().id())
+            .layout()
+            .getTabletId(0);
+
+    assertFails(
+        () -> fixture.runQuery(scanTable(hubs)),
+        ErrorCode.REPLICA_UNAVAILABLE,
+        "tabletId=" + tabletId,
+        "'hubs'",
+        "version=2",
+        "node1:9060: UNREACHABLE",
+        "node3:9060: BUSY");
+  }
+
+  @Test
+  void refusesRatherThanReadALaggingReplica() {
+    fixture.nodes.setBehaviorOfAll(Behavior.LAGGING);
+
+    assertFails(
+        () -> fixture.runQuery(sumWeights(scanTable(events))),
+        ErrorCode.REPLICA_UNAVAILABLE,
+        "VERSION_NOT_FOUND, contiguousVersion=1");
+  }
+
+  @Test
+  void hedgesPastPausedNodesAndThenAvoidsThem() {
+    fixture.nodes.setBehavior(Behavior.PAUSED, 1, 2);
+
+    for (long hub = 1; hub <= 30; hub++) {
+      assertCorrectResult(fixture, scanTable(hubs, compareColumn(HUB, "less", 4 + hub)));
+    }
+
+    assertThat(fixture.getCount("yardmaster.query.scan.hedges")).isEqualTo(2);
+    assertThat(Duration.ofNanos(fixture.eventLoop.nanoTime())).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void failsRatherThanRepeatRowsWhenAStreamIsLostAfterTheFirstBatch() {
+
+    QueryResult result = fixture.openResult(scanTable(events));
+    assertThat(result.nextBatch()).isNotNull();
+    fixture.nodes.setBehaviorOfAll(Behavior.LOSES_LATER_PAGES);
+
+    assertFails(
+        () -> Plans.readSortedRows(result::nextBatch),
+        ErrorCode.UNAVAILABLE,
+        "The scan of tabletId=",
+        "Connection refused");
+  }
+
+  @Test
+  void leavesNodesPausedWhileTheReaderWaitsAndCancelsThemOnClose() {
+    try (QueryResult result = fixture.openResult(scanTable(events))) {
+      assertThat(result.nextBatch()).isNotNull();
+      assertThat(fixture.nodes.getOpenFragmentCount()).isPositive();
+    }
+
+    fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void cancelWakesABlockedReader() {
+    fixture.nodes.setBehaviorOfAll(Behavior.PAUSED);
+    QueryResult result = fixture.openResult(scanTable(events));
+    CompletableFuture<List<String>> rows = fixture.startReader(result);
+
+    result.cancel();
+
+    assertThatThrownBy(rows::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+    fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void failsAtTheTimeoutWhenNoNodeAnswers() {
+    fixture.nodes.setBehaviorOfAll(Behavior.PAUSED);
+
+    assertFails(() -> fixture.runQuery(scanTable(events)), ErrorCode.TIMEOUT, "timeout=300000ms");
+  }
+
+  @Test
+  void doesNotRetryAnEvaluationError() {
+    Expr overflow =
+        Plans.createCall("multiply", Plans.createColumn(ID), Plans.createConstant(Long.MAX_VALUE));
+
+    assertFails(
+        () -> fixture.runQuery(new LogicalPlan.Project(scanTable(hubs), List.of(overflow))),
+        ErrorCode.EVALUATION_ERROR,
+        "out of range");
+    assertThat(fixture.nodes.takeExecuteRequests()).hasSize(1);
+  }
+
+  @Test
+  void answersSmallQueriesWhileLargeOnesFillTheirSlots() {
+    Settings settings =
+        Settings.DEFAULTS
+            .with(QuerySettings.LARGE_TABLET_COUNT, "20")
+            .with(QuerySettings.LARGE_CONCURRENCY, "1")
+            .with(QuerySettings.MAX_QUEUE_LENGTH, "0");
+    ExecutorFixture limited = new ExecutorFixture(warehouse, settings);
+    limited.nodes.setBehaviorOfAll(Behavior.SLOW);
+    CompletableFuture<List<String>> largeQuery =
+        limited.startReader(limited.openResult(sumWeights(scanTable(events))));
+    limited.nodes.setBehaviorOfAll(Behavior.HEALTHY);
+
+    assertFails(
+        () -> limited.runQuery(scanTable(events)),
+        ErrorCode.OVERLOADED,
+        "query_large_concurrency=1");
+    assertCorrectResult(
+        limited, sumWeights(scanTable(events, compareColumn(DAY, "equal", 3)), HUB));
+
+    assertThat(largeQuery).isNotDone();
+    assertThat(limited.awaitRows(largeQuery)).hasSize(1);
+  }
+
+  private void assertCorrectResult(ExecutorFixture target, LogicalPlan plan) {
+    assertThat(target.runQuery(plan))
+        .isNotEmpty()
+        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+  }
+
+  private void assertFails(
+      Supplier<List<String>> query, ErrorCode expectedCode, String... expectedTexts) {
+    assertThatThrownBy(query::get)
+        .hasMessageContainingAll(expectedTexts)
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+    fixture.assertNothingLeaked();
+  }
+
+  private String explainPlan(LogicalPlan plan) {
+    return String.join("\n", fixture.executor.explain(plan, warehouse.getImage()));
+  }
+}

@@ -1,0 +1,5 @@
+/** Fakes and fixtures for the tests of query execution. */
+@NullMarked
+package io.yardmaster.query.testing;
+
+import org.jspecify.annotations.NullMarked;
