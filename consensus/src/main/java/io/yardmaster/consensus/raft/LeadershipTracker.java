@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns the library's callbacks into the contract of {@link LeadershipListener}. Thread-safe. */
-final class LeadershipTracker {
+public final class LeadershipTracker {
   private static final Logger logger = LoggerFactory.getLogger(LeadershipTracker.class);
 
   private final String ownAddress;
@@ -20,19 +20,19 @@ final class LeadershipTracker {
   private final CountDownLatch appendsEnabled = new CountDownLatch(1);
   private long lastLedTerm;
 
-  LeadershipTracker(String ownAddress) {
+  public LeadershipTracker(String ownAddress) {
     this.ownAddress = ownAddress;
   }
 
-  Optional<Leader> getLeader() {
+  public Optional<Leader> getLeader() {
     return leader;
   }
 
-  boolean isLeading() {
+  public boolean isLeading() {
     return leader.filter(current -> current.address().equals(ownAddress)).isPresent();
   }
 
-  synchronized void addListener(LeadershipListener listener) {
+  public synchronized void addListener(LeadershipListener listener) {
     listeners.add(listener);
     if (leader.isPresent()) {
       announceLeader(listener);
@@ -43,7 +43,7 @@ final class LeadershipTracker {
    * Returns false, and does nothing, if this member has led in {@code term} before. The library
    * resumes a term after a failed transfer, when entries from before may still be unapplied.
    */
-  boolean tryStartLeading(long term) {
+  public boolean tryStartLeading(long term) {
     Uninterruptibles.awaitUninterruptibly(appendsEnabled);
     synchronized (this) {
       if (term <= lastLedTerm) {
@@ -56,11 +56,11 @@ final class LeadershipTracker {
   }
 
   /** Lets leadership be announced. A single voter wins before the journal has finished starting. */
-  void enableAppends() {
+  public void enableAppends() {
     appendsEnabled.countDown();
   }
 
-  synchronized void setLeader(Optional<Leader> newLeader) {
+  public synchronized void setLeader(Optional<Leader> newLeader) {
     if (newLeader.equals(leader)) {
       return;
     }

@@ -70,6 +70,12 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private final Thread supervisor =
       Thread.ofPlatform().name("journal-supervisor").daemon().unstarted(this::superviseMember);
   private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
+
+  /**
+   * Keeps {@link #close} from interrupting the library's start, which would leave its files open.
+   */
+  private final Object startLock = new Object();
+
   private volatile boolean closed;
   private volatile @Nullable VoterRecovery recovery;
   private volatile @Nullable DurableState state;
@@ -226,7 +232,9 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   /** Stops the member. The state machine gets no call after this returns. */
   @Override
   public void close() {
-    closed = true;
+    synchronized (startLock) {
+      closed = true;
+    }
     supervisor.interrupt();
     Uninterruptibles.joinUninterruptibly(supervisor);
     RunningJournal journal = running;
@@ -257,8 +265,13 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
           .server()
           .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(disk.state()));
       voterRecovery.prepareStart();
-      RunningJournal journal =
-          new RunningJournal(context, disk.state(), leadership, this::reportFatalError);
+      RunningJournal journal;
+      synchronized (startLock) {
+        if (closed) {
+          return;
+        }
+        journal = new RunningJournal(context, disk.state(), leadership, this::reportFatalError);
+      }
       running = journal;
       leadership.enableAppends();
       while (!closed && fatalError.get() == null) {

@@ -36,6 +36,8 @@ public final class WatermarkFile implements Closeable {
   /** Not a {@code FileChannel}, which an interrupt of the writing thread would close. */
   private @Nullable RandomAccessFile output;
 
+  private boolean closed;
+
   public WatermarkFile(Path watermarkDirectory, String rpcAddress) {
     Path userDirectory =
         watermarkDirectory.resolve("yardmaster-" + StandardSystemProperty.USER_NAME.value());
@@ -55,6 +57,9 @@ public final class WatermarkFile implements Closeable {
 
   /** Replaces the watermark in one system call, which the death of the process cannot tear. */
   void writeWatermark(MemberRecord member, LogPosition lastLog) throws IOException {
+    if (closed) {
+      throw new IOException(file + " is closed");
+    }
     if (bootId.isEmpty()) {
       return;
     }
@@ -79,9 +84,9 @@ public final class WatermarkFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    closed = true;
     if (output != null) {
       output.close();
-      output = null;
     }
   }
 

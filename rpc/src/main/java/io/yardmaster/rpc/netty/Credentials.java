@@ -8,14 +8,12 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Secrets;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.rpc.RpcSettings;
 import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
@@ -55,25 +53,11 @@ final class Credentials {
   }
 
   private static String readSecret(Settings settings, Setting<String> setting, boolean optional) {
-    String file = settings.get(setting);
-    if (file.isEmpty()) {
-      if (optional) {
-        return "";
-      }
+    String secret = Secrets.readSecret(settings, setting);
+    if (secret.isEmpty() && !optional) {
       throw new YardmasterException(
           ErrorCode.INVALID_SETTING,
           setting.name() + " is required because the RPC port does not listen on loopback only");
-    }
-    String secret;
-    try {
-      secret = Files.readString(Path.of(file)).strip();
-    } catch (IOException e) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_SETTING, "Cannot read %s=%s: %s".formatted(setting.name(), file, e), e);
-    }
-    if (secret.isEmpty()) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_SETTING, "%s=%s is empty".formatted(setting.name(), file));
     }
     return secret;
   }
