@@ -1,0 +1,69 @@
+# The Raft library, and what it took to trust it
+
+## Problem
+
+Every load needs two journal commits and every query a read barrier, so the journal's latency is in both. A stale barrier
+breaks the promise that a query sees every acknowledged load. The project had no wish to write its own Raft.
+
+## SOFAJRaft or Ratis
+
+Both were run as three JVMs on an 8-core VM, with fsync and 500-byte records; medians of three runs or five failovers.
+
+| | SOFAJRaft 1.4.1 | Ratis 3.3.1 |
+|---|---|---|
+| Commit p50, one in flight | 1.4 ms | 1.6 ms |
+| Writes a second, 64 in flight | 27,600 | 5,070 |
+| Follower ReadIndex p50 at 500 writes a second | 1.5 ms | 3.2 ms |
+| Stale reads on a leader resumed after SIGSTOP | 0 of 20 | **17 of 20** |
+| Follower whose log went backward | repaired | stuck until the next leader |
+| Commits to the library in a year | 22 | 184 |
+
+The stale reads decided it: Ratis skips the majority check for a commit index that it has confirmed before. SOFAJRaft is
+less maintained, so it stays behind `MetadataJournal`, and runs over our transport without Bolt and Hessian.
+
+## Failover time
+
+The prototype used a 300 ms election timeout. A coordinator also parses loads and runs queries, and one long collector
+pause would then depose it. But the library uses one number for both the silence that it tolerates and the period of its
+check, so it can need twice the timeout, and 800 ms came close to our limit of 2 s. Time without a leader, ten failovers
+each, `JournalBenchmark` on the same VM under other load:
+
+| Variant, 800 ms tolerance | Killed: median (worst) | Paused: median (worst) |
+|---|---|---|
+| The library's timer | 1,467 (1,728) ms | 919 (1,647) ms |
+| Checking every 300-500 ms | 993 (1,061) ms | 992 (1,185) ms |
+| And giving up at once on a leader whose port refuses connections | 293 (510) ms | 922 (1,162) ms |
+
+The first change removes the worst case and the second most of the time after a crash. The library's low median for a
+pause is probably an artefact: each pause followed the previous election closely, and so met the timer in the same phase.
+`ElectionTimer` relies on the library fixing its periods at start and reading the tolerance at each check. Check that at
+each upgrade; only speed depends on it.
+
+## Traps
+
+Found by the prototypes:
+
+| Library behaviour | Our answer |
+|---|---|
+| A write that fails may still commit. | Failure means "unknown", and replay deduplicates. |
+| Votes are not fsynced by default. | Our own member file, fsynced and checksummed. |
+| During a membership change ReadIndex counts only the new voters, and always the leader. | One voter per change; the leader refuses to remove itself. |
+| ReadIndex to a paused leader fails only after 2 s. | `ReadBarrier` starts a new round when the leader changes. |
+| An observer's read waits for the next heartbeat, 25 ms in the prototype. | The reply carries the leader's term, and the reader applies the heartbeat that it implies. |
+| Elections connect while holding the node's lock. | Our client never blocks. |
+| Its reply queue can stall after a reconnect; its server exposes administrative calls. | Requests go straight to the node, and only Raft's own. |
+| Adding a voter hangs on an idle log. | Empty entries meanwhile. |
+| A voter with an old disk votes at once. | [voter-amnesia.md](voter-amnesia.md) |
+
+Found by reading its source:
+
+| Library behaviour | Our answer |
+|---|---|
+| After a failed transfer it announces the same term again, with earlier entries unapplied. A full queue refuses one entry and takes the next. | The leader ends the term in both cases. |
+| It neither checksums nor fsyncs a state machine's snapshot files, and then truncates the log. | A manifest and fsync. A leader verifies its snapshot before sending it. |
+| It never releases a snapshot copied from the leader, so that directory stays until a restart. | We close its reader. |
+| RocksDB's default recovery silently drops everything after a damaged record. | A strict read-only scan at start. |
+| `reset` destroys the log database and then stores an entry of term 0. | Replaced by two truncations. |
+| A promoted observer keeps a replicator whose acknowledgments do not count, and has no election timer. | Remove, then add; and start the timer. |
+| Each of its timers wakes up every millisecond. | Its shared timers, which sleep. |
+| It installs a handler for SIGUSR2, the JVM's signal for suspending threads. | The launcher gives the JVM another signal. |
