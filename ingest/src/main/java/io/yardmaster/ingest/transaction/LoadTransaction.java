@@ -24,7 +24,7 @@ final class LoadTransaction {
   /** A commit that is sent just before its deadline would end as an unknown outcome. */
   private static final Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration ABORT_TIMEOUT = Duration.ofHours(1);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofHours(1);
 
   private final TransactionContext context;
   private final WriteSchema schema;
@@ -81,7 +81,7 @@ final class LoadTransaction {
             .setReason(reason)
             .addAllNodeIds(writer.getNodeIds())
             .build();
-    context.cluster().master().abort(abort, ABORT_TIMEOUT);
+    context.cluster().master().abort(abort, CLEANUP_TIMEOUT);
   }
 
   private <T> CompletableFuture<T> abortOnFailure(CompletableFuture<T> step) {
@@ -139,13 +139,19 @@ final class LoadTransaction {
         .master()
         .commit(
             commit, Comparators.max(context.getRemainingTime(deadlineNanos), MIN_COMMIT_TIMEOUT))
-        .handleAsync(this::handleOutcome, context.loop());
+        .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
   }
 
-  private CommitDecision handleOutcome(Outcome outcome, @Nullable Throwable failure) {
+  private CommitDecision handleOutcome(
+      Commit commit, Outcome outcome, @Nullable Throwable failure) {
     if (failure != null) {
-      // Whichever record comes first decides; without either, the rowsets would stay staged.
-      sendAbort("the commit timed out");
+      // Without a decision the rowsets would stay staged. An abort cannot undo a commit, but it
+      // would undo a pre-commit that a retry of the label has meanwhile been told about.
+      if (commit.getPrecommitTimeoutMillis() > 0) {
+        context.cluster().master().commit(commit, CLEANUP_TIMEOUT);
+      } else {
+        sendAbort("the commit timed out");
+      }
       throw new YardmasterException(
           ErrorCode.OUTCOME_UNKNOWN,
           "The outcome of txnId=%d is unknown: %s"
