@@ -82,6 +82,7 @@ public final class Authenticator {
         Secrets.readSecret(context.settings(), SecuritySettings.ROOT_PASSWORD_FILE),
         Ticker.systemTicker(),
         context.meterRegistry());
+    SecuritySettings.checkClientAddresses(context.settings());
   }
 
   Authenticator(

@@ -1,6 +1,14 @@
 package io.yardmaster.statement.security;
 
+import static io.yardmaster.statement.support.Errors.createError;
+
+import com.google.common.net.HostAndPort;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
+import io.yardmaster.common.Settings;
+import io.yardmaster.rpc.RpcSettings;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /** Settings of client authentication and TLS. */
@@ -32,4 +40,27 @@ public final class SecuritySettings {
           CLIENT_TLS_REQUIRED);
 
   private SecuritySettings() {}
+
+  /** Refuses to serve clients beyond loopback without a root password and a cluster secret. */
+  static void checkClientAddresses(Settings settings) {
+    for (Setting<String> address :
+        List.of(CoordinatorSettings.MYSQL_ADDRESS, CoordinatorSettings.HTTP_ADDRESS)) {
+      for (Setting<String> secret : List.of(ROOT_PASSWORD_FILE, RpcSettings.CLUSTER_SECRET_FILE)) {
+        if (settings.get(secret).isEmpty() && !isLoopback(settings.get(address))) {
+          throw createError(
+              ErrorCode.INVALID_SETTING,
+              "%s is required because %s=%s is not a loopback address",
+              secret.name(),
+              address.name(),
+              settings.get(address));
+        }
+      }
+    }
+  }
+
+  private static boolean isLoopback(String address) {
+    InetSocketAddress resolved =
+        new InetSocketAddress(HostAndPort.fromString(address).getHost(), 0);
+    return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+  }
 }

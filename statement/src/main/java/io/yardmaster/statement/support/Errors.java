@@ -1,13 +1,10 @@
 package io.yardmaster.statement.support;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Shorthands for the errors of statements. */
@@ -36,16 +33,6 @@ public final class Errors {
       if (!condition || !Arrays.asList(ignoredCodes).contains(e.getCode())) {
         throw e;
       }
-    }
-  }
-
-  /** Waits for {@code future}, and throws its failure as a {@link YardmasterException}. */
-  @CanIgnoreReturnValue
-  public static <T> T joinFuture(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw YardmasterException.from(e);
     }
   }
 }

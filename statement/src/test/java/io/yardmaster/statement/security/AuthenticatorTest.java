@@ -1,10 +1,13 @@
 package io.yardmaster.statement.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.InetAddresses;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Account;
@@ -79,6 +82,14 @@ class AuthenticatorTest {
 
     assertThat(codec.encodePassword("secret", schemes).values())
         .doesNotContainAnyElementsOf(codec.encodePassword("secret", schemes).values());
+  }
+
+  @Test
+  void refusesAPublicAddressWithoutARootPassword() {
+    Settings settings = Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "0.0.0.0:8030");
+
+    assertThatThrownBy(() -> SecuritySettings.checkClientAddresses(settings))
+        .hasMessageContaining("root_password_file is required");
   }
 
   private void storeUser(String host, CredentialCodec encoder) {

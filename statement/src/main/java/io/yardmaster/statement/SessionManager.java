@@ -1,0 +1,60 @@
+package io.yardmaster.statement;
+
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.planner.QueryPlanner;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.statement.read.QueryRunner;
+import io.yardmaster.statement.security.Authenticator;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.session.Session;
+import io.yardmaster.statement.session.SessionRegistry;
+import io.yardmaster.statement.session.SessionVariables;
+import java.util.Collection;
+
+/** The entry point of the SQL front end: opens sessions for authenticated clients. Thread-safe. */
+public final class SessionManager {
+  private final ClusterContext cluster;
+  private final SessionRegistry registry;
+  private final SessionVariables globalVariables;
+  private final StatementDispatcher dispatcher;
+  private final StatementRecorder recorder;
+
+  public SessionManager(
+      ClusterContext cluster,
+      Authenticator authenticator,
+      SqlTextParser parser,
+      QueryPlanner planner,
+      QueryExecutor executor,
+      LoadService loads) {
+
+    this.cluster = cluster;
+    this.registry = new SessionRegistry(cluster);
+    this.globalVariables = SessionVariables.fromSettings(cluster.settings());
+    this.dispatcher =
+        new StatementDispatcher(
+            parser,
+            registry,
+            authenticator.getCodec(),
+            new QueryRunner(parser, planner, executor),
+            loads);
+    this.recorder = new StatementRecorder(cluster.settings(), cluster.meterRegistry());
+  }
+
+  /** Separate from {@link #openSession}, because MySQL sends the id before authentication. */
+  public int allocateConnectionId() {
+    return registry.allocateConnectionId();
+  }
+
+  /** {@code disconnectAction} closes the client's connection for KILL, and must not block. */
+  public SqlSession openSession(int connectionId, Identity identity, Runnable disconnectAction) {
+    Session session = new Session(connectionId, identity, globalVariables, disconnectAction);
+    registry.addSession(session);
+    return new SqlSession(session, registry, cluster, dispatcher, recorder);
+  }
+
+  public Collection<Session> listSessions() {
+    return registry.listSessions();
+  }
+}

@@ -1,0 +1,146 @@
+package io.yardmaster.statement;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.sql.Syntax.getSourceText;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.SqlLimits;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.sql.grammar.SqlParser.AccountStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.CreateViewStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.DeleteStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.StandaloneStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.UpdateStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.WriteStatementContext;
+import io.yardmaster.statement.command.AccountStatements;
+import io.yardmaster.statement.command.AlterTableStatement;
+import io.yardmaster.statement.command.CatalogStatements;
+import io.yardmaster.statement.command.ClusterStatements;
+import io.yardmaster.statement.read.QueryRunner;
+import io.yardmaster.statement.read.ReadStatements;
+import io.yardmaster.statement.security.CredentialCodec;
+import io.yardmaster.statement.session.ResultSink;
+import io.yardmaster.statement.session.SessionRegistry;
+import io.yardmaster.statement.session.SessionStatements;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.write.InsertStatements;
+import io.yardmaster.statement.write.UpdateStatements;
+import java.util.List;
+
+/** Parses a statement and hands it to the class that executes it. Thread-safe. */
+final class StatementDispatcher {
+  /** Definitions go into the journal, and stay in the memory of every coordinator. */
+  private static final int MAX_DEFINITION_LENGTH = 1 << 20;
+
+  private final SqlTextParser parser;
+  private final CredentialCodec credentialCodec;
+  private final QueryRunner queries;
+  private final LoadService loads;
+  private final SessionStatements sessionStatements;
+  private final ReadStatements readStatements;
+
+  StatementDispatcher(
+      SqlTextParser parser,
+      SessionRegistry sessions,
+      CredentialCodec credentialCodec,
+      QueryRunner queries,
+      LoadService loads) {
+    this.parser = parser;
+    this.credentialCodec = credentialCodec;
+    this.queries = queries;
+    this.loads = loads;
+    this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
+    this.readStatements = new ReadStatements(queries, sessions);
+  }
+
+  StatementResult executeStatement(StatementContext context, ResultSink sink) {
+    if (context.getText().parameterCount() != context.getParameters().size()) {
+      throw new YardmasterException(
+          ErrorCode.SYNTAX_ERROR, "The parameter marker ? is valid only in a prepared statement");
+    }
+    if (context.getText().isQuery()) {
+      sessionStatements.applyVariableHint(context);
+      return queries.sendResult(context, queries.planStatement(context), sink);
+    }
+    StandaloneStatementContext statement =
+        parser.parse(context.getText(), SqlParser::standaloneStatement);
+    if (statement.unsupportedStatement() != null) {
+      throw createUnsupportedError(getSourceText(statement.unsupportedStatement()));
+    }
+    if (statement.readStatement() != null) {
+      return readStatements.executeStatement(statement.readStatement(), context, sink);
+    }
+    if (statement.sessionStatement() != null) {
+      sessionStatements.executeStatement(statement.sessionStatement(), context);
+      return StatementResult.EMPTY;
+    }
+    context.beginWrite();
+    return executeWrite(statement.writeStatement(), context);
+  }
+
+  /** Checks a statement without running it. Only the columns of a query are known in advance. */
+  List<ResultColumn> describeStatement(StatementContext context) {
+    if (!context.getText().isQuery()) {
+      parser.parse(context.getText(), SqlParser::standaloneStatement);
+      return List.of();
+    }
+    try {
+      return queries.planStatement(context).columns();
+    } catch (YardmasterException e) {
+      // NULL stands in for each parameter, which LIMIT and some functions refuse.
+      boolean mayDependOnParameters =
+          switch (e.getCode()) {
+            case INVALID_ARGUMENT, TYPE_MISMATCH, NOT_SUPPORTED, INVALID_GROUPING ->
+                !context.getParameters().isEmpty();
+            default -> false;
+          };
+      if (mayDependOnParameters) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private StatementResult executeWrite(WriteStatementContext statement, StatementContext context) {
+    return switch (statement.getChild(0)) {
+      case InsertStatementContext insert ->
+          new InsertStatements(context, queries, loads).insertRows(insert);
+      case CreateTableStatementContext create when create.query() != null ->
+          new InsertStatements(context, queries, loads).createTableAsSelect(create);
+      case UpdateStatementContext update ->
+          new UpdateStatements(context, queries, loads).updateRows(update);
+      case DeleteStatementContext delete ->
+          new UpdateStatements(context, queries, loads).deleteRows(delete);
+      default -> {
+        executeCommand(statement, context);
+        yield StatementResult.EMPTY;
+      }
+    };
+  }
+
+  private void executeCommand(WriteStatementContext statement, StatementContext context) {
+    SqlLimits.checkLimit(
+        "the length of a definition", context.getText().sql().length(), MAX_DEFINITION_LENGTH);
+    switch (statement.getChild(0)) {
+      case CatalogStatementContext catalog ->
+          new CatalogStatements(context).executeStatement(catalog);
+      case CreateTableStatementContext create -> new CatalogStatements(context).createTable(create);
+      case CreateViewStatementContext create ->
+          new CatalogStatements(context).createView(create, queries);
+      case AlterTableStatementContext alter ->
+          new AlterTableStatement(alter, context).applyChanges(parser);
+      case AccountStatementContext account ->
+          new AccountStatements(context, credentialCodec).executeStatement(account);
+      default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
+    }
+  }
+}

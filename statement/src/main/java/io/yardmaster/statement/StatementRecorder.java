@@ -1,0 +1,63 @@
+package io.yardmaster.statement;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.statement.security.AuditLog;
+import io.yardmaster.statement.security.StatementRedactor;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports finished statements to the metrics, the audit log and the slow-query log. Thread-safe.
+ */
+final class StatementRecorder {
+  private final MeterRegistry registry;
+  private final Timer queryTimer;
+  private final Timer writeTimer;
+  private final Duration slowThreshold;
+  private final boolean auditsQueries;
+
+  StatementRecorder(Settings settings, MeterRegistry registry) {
+    this.registry = registry;
+    this.queryTimer = registry.timer("yardmaster.statement.duration", "kind", "query");
+    this.writeTimer = registry.timer("yardmaster.statement.duration", "kind", "write");
+    this.slowThreshold = settings.get(StatementSettings.SLOW_QUERY_THRESHOLD);
+    this.auditsQueries = settings.get(StatementSettings.AUDIT_QUERIES);
+  }
+
+  /** {@code error} is null on success. */
+  void recordStatement(StatementContext context, long rowCount, @Nullable ErrorCode error) {
+    Duration duration = context.getElapsedTime();
+    if (context.isWrite() || context.getText().isQuery()) {
+      (context.isWrite() ? writeTimer : queryTimer).record(duration);
+    }
+    if (error != null) {
+      registry.counter("yardmaster.statement.errors", "code", error.name()).increment();
+    }
+    boolean isSlow = duration.compareTo(slowThreshold) >= 0;
+    boolean isAudited = auditsQueries || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
+    // A password cannot be located reliably in text that does not parse.
+    if (error == ErrorCode.SYNTAX_ERROR || !(isSlow || isAudited)) {
+      return;
+    }
+    AuditLog.StatementEvent event =
+        new AuditLog.StatementEvent(
+            context.getIdentity(),
+            context.getConnectionId(),
+            context.findCurrentDatabase().orElse(null),
+            StatementRedactor.redactText(context.getText().sql()),
+            duration,
+            rowCount,
+            error);
+    if (isAudited) {
+      AuditLog.recordStatement(event);
+    }
+    if (isSlow) {
+      AuditLog.recordSlowQuery(event);
+    }
+  }
+}

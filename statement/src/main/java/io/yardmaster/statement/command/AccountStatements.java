@@ -1,0 +1,351 @@
+package io.yardmaster.statement.command;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeString;
+import static io.yardmaster.sql.Syntax.getSourceText;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static io.yardmaster.statement.support.Errors.createError;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.proto.Account;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Grant;
+import io.yardmaster.sql.grammar.SqlParser.AccountContext;
+import io.yardmaster.sql.grammar.SqlParser.AccountStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.AlterUserContext;
+import io.yardmaster.sql.grammar.SqlParser.ChangePrivilegesContext;
+import io.yardmaster.sql.grammar.SqlParser.ChangeRolesContext;
+import io.yardmaster.sql.grammar.SqlParser.CreateRoleContext;
+import io.yardmaster.sql.grammar.SqlParser.CreateUserContext;
+import io.yardmaster.sql.grammar.SqlParser.DropRoleContext;
+import io.yardmaster.sql.grammar.SqlParser.DropUserContext;
+import io.yardmaster.sql.grammar.SqlParser.NameOrStringContext;
+import io.yardmaster.sql.grammar.SqlParser.PasswordClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.PrivilegeContext;
+import io.yardmaster.sql.grammar.SqlParser.PrivilegeScopeContext;
+import io.yardmaster.sql.grammar.SqlParser.SetPasswordContext;
+import io.yardmaster.statement.security.AccountDirectory;
+import io.yardmaster.statement.security.Authenticator;
+import io.yardmaster.statement.security.CredentialCodec;
+import io.yardmaster.statement.security.HostPatterns;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.security.ScrambleScheme;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.Errors;
+import io.yardmaster.statement.support.TableName;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Users, roles and grants. Nobody can gain a privilege through these statements: passing one on, or
+ * taking over an account, needs every privilege involved.
+ */
+public final class AccountStatements {
+  private static final Pattern ACCOUNT_NAME =
+      Pattern.compile("[A-Za-z_][\\w.-]{0," + (Authenticator.MAX_USER_NAME_LENGTH - 1) + "}");
+  private static final Pattern NATIVE_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
+  private static final ImmutableList<Privilege> DATA_PRIVILEGES =
+      ImmutableList.of(
+          Privilege.SELECT_PRIV,
+          Privilege.LOAD_PRIV,
+          Privilege.ALTER_PRIV,
+          Privilege.CREATE_PRIV,
+          Privilege.DROP_PRIV);
+
+  private final StatementContext context;
+  private final CredentialCodec codec;
+  private final AccountDirectory accounts;
+
+  public AccountStatements(StatementContext context, CredentialCodec codec) {
+    this.context = context;
+    this.codec = codec;
+    this.accounts = AccountDirectory.of(context.getImage());
+  }
+
+  public void executeStatement(AccountStatementContext statement) {
+    switch (statement) {
+      case CreateUserContext create -> createUser(create);
+      case CreateRoleContext create ->
+          createAccount(
+              Account.newBuilder()
+                  .setRole(true)
+                  .setName(Clauses.decodeNameOrString(create.nameOrString())),
+              create.ifNotExists() != null);
+      case AlterUserContext alter ->
+          changePassword(alter.account(), () -> encodePassword(alter.passwordClause()));
+      case SetPasswordContext set -> changePassword(set.account(), () -> encodePassword(set));
+      case DropUserContext drop ->
+          dropAccount(() -> getUser(drop.account()), drop.ifExists() != null);
+      case DropRoleContext drop ->
+          dropAccount(() -> getRole(drop.nameOrString()), drop.ifExists() != null);
+      case ChangePrivilegesContext change -> changePrivileges(change);
+      default -> changeRoles((ChangeRolesContext) statement);
+    }
+  }
+
+  private void createUser(CreateUserContext statement) {
+    context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    AccountContext name = statement.account();
+    String host =
+        name.host == null ? AccountDirectory.ANY_HOST : Clauses.decodeNameOrString(name.host);
+    checkValid(
+        HostPatterns.isValid(host),
+        "Invalid host '%s': expected localhost or an IP address, with the wildcards of LIKE",
+        host);
+    Account.Builder user =
+        Account.newBuilder().setName(Clauses.decodeNameOrString(name.user)).setHost(host);
+    if (statement.passwordClause() != null) {
+      user.putAllCredentials(encodePassword(statement.passwordClause()));
+    }
+    if (statement.role != null) {
+      user.addRoleNames(getGrantableRoleName(statement.role));
+    }
+    createAccount(user, statement.ifNotExists() != null);
+  }
+
+  private void createAccount(Account.Builder account, boolean ifNotExists) {
+    context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    String name = account.getName();
+    checkValid(
+        ACCOUNT_NAME.matcher(name).matches(),
+        "Invalid name '%.100s': expected %s",
+        name,
+        ACCOUNT_NAME);
+    Optional<Account> existing =
+        account.getRole() ? accounts.findRole(name) : accounts.findUser(name);
+    if (existing.isEmpty()) {
+      context.executeCommand(
+          Command.newBuilder()
+              .setChangeAccount(Command.ChangeAccount.newBuilder().setAccount(account)));
+    } else if (!existing.get().getHost().equals(account.getHost())) {
+      throw createUnsupportedError(
+          "A second host for user '%s'@'%s'".formatted(name, existing.get().getHost()));
+    } else if (!ifNotExists) {
+      throw createError(
+          ErrorCode.OBJECT_EXISTS,
+          "%s '%s' already exists",
+          account.getRole() ? "Role" : "User",
+          name);
+    }
+  }
+
+  private void dropAccount(Supplier<Account> lookUp, boolean ifExists) {
+    context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    Errors.ignoreErrorsIf(
+        ifExists,
+        () -> {
+          Account account = checkNotBuiltIn(lookUp.get());
+          (account.getRole()
+                  ? account.getGrantsList()
+                  : accounts.getEffectiveGrants(account.getName()))
+              .forEach(this::checkGrantable);
+          context.executeCommand(
+              Command.newBuilder()
+                  .setChangeAccount(
+                      Command.ChangeAccount.newBuilder().setExpectedAccount(account)));
+        },
+        ErrorCode.OBJECT_NOT_FOUND);
+  }
+
+  private void changePassword(
+      @Nullable AccountContext name, Supplier<Map<String, ByteString>> encoder) {
+    String ownName = context.getIdentity().user();
+    if (name != null && !Clauses.decodeNameOrString(name.user).equals(ownName)) {
+      context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+      accounts
+          .getEffectiveGrants(Clauses.decodeNameOrString(name.user))
+          .forEach(this::checkGrantable);
+    }
+    Account user = name == null ? accounts.getUser(ownName) : getUser(name);
+    replaceAccount(user, user.toBuilder().clearCredentials().putAllCredentials(encoder.get()));
+  }
+
+  private void changePrivileges(ChangePrivilegesContext statement) {
+    TableName scope = decodeScope(statement.privilegeScope());
+    List<Grant> grants = new ArrayList<>();
+    for (Privilege privilege :
+        statement.privilege().stream().flatMap(name -> decodePrivileges(name).stream()).toList()) {
+      checkValid(
+          !privilege.isGlobalOnly() || scope.database().equals(Identity.ALL),
+          "%s exists only on *.*",
+          privilege);
+      grants.add(
+          Grant.newBuilder()
+              .setPrivilege(privilege.name())
+              .setDatabase(scope.database())
+              .setTable(scope.table())
+              .build());
+    }
+    grants.forEach(this::checkGrantable);
+    Account account =
+        checkNotBuiltIn(
+            statement.role == null ? getUser(statement.account()) : getRole(statement.role));
+    replaceAccount(
+        account,
+        account.toBuilder()
+            .clearGrants()
+            .addAllGrants(applyChange(account.getGrantsList(), grants, statement.revoke != null)));
+  }
+
+  private void changeRoles(ChangeRolesContext statement) {
+    context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    List<String> roleNames =
+        statement.nameOrString().stream().map(this::getGrantableRoleName).toList();
+    Account user = checkNotBuiltIn(getUser(statement.account()));
+    replaceAccount(
+        user,
+        user.toBuilder()
+            .clearRoleNames()
+            .addAllRoleNames(
+                applyChange(user.getRoleNamesList(), roleNames, statement.revoke != null)));
+  }
+
+  /**
+   * A REVOKE that removes nothing fails, since the operator would believe that access has ended.
+   */
+  private static <T> Set<T> applyChange(List<T> current, List<T> changed, boolean revoke) {
+    Set<T> result = new LinkedHashSet<>(current);
+    if (!revoke) {
+      result.addAll(changed);
+    } else if (!result.removeAll(new HashSet<>(changed))) {
+      throw new YardmasterException(
+          ErrorCode.OBJECT_NOT_FOUND,
+          "There is no such grant; REVOKE must name the scope and the grantee of the GRANT");
+    }
+    return result;
+  }
+
+  private void replaceAccount(Account current, Account.Builder replacement) {
+    Command.ChangeAccount.Builder change =
+        Command.ChangeAccount.newBuilder().setAccount(replacement);
+    if (current.getRole() || accounts.accounts().users().containsKey(current.getName())) {
+      change.setExpectedAccount(current); // Otherwise it is root, which was not stored yet.
+    }
+    context.executeCommand(Command.newBuilder().setChangeAccount(change));
+  }
+
+  private void checkGrantable(Grant grant) {
+    TableName scope = new TableName(grant.getDatabase(), grant.getTable());
+    context.checkPrivilege(Privilege.GRANT_PRIV, scope);
+    // An adopted account can have privileges of Doris that have no effect here.
+    Enums.getIfPresent(Privilege.class, grant.getPrivilege())
+        .toJavaUtil()
+        .ifPresent(privilege -> context.checkPrivilege(privilege, scope));
+  }
+
+  private String getGrantableRoleName(NameOrStringContext name) {
+    Account role = getRole(name);
+    role.getGrantsList().forEach(this::checkGrantable);
+    return role.getName();
+  }
+
+  private Account getRole(NameOrStringContext name) {
+    String roleName = Clauses.decodeNameOrString(name);
+    return accounts
+        .findRole(roleName)
+        .orElseThrow(() -> createError(ErrorCode.OBJECT_NOT_FOUND, "Unknown role '%s'", roleName));
+  }
+
+  private Account getUser(AccountContext name) {
+    Account user = accounts.getUser(Clauses.decodeNameOrString(name.user));
+    if (name.host != null && !Clauses.decodeNameOrString(name.host).equals(user.getHost())) {
+      throw createError(
+          ErrorCode.OBJECT_NOT_FOUND,
+          "Unknown user %s; its host is '%s'",
+          getSourceText(name),
+          user.getHost());
+    }
+    return user;
+  }
+
+  private static Account checkNotBuiltIn(Account account) {
+    checkValid(
+        !account
+            .getName()
+            .equals(account.getRole() ? AccountDirectory.ADMIN_ROLE : AccountDirectory.ROOT_USER),
+        "'%s' is built in and cannot be changed",
+        account.getName());
+    return account;
+  }
+
+  private Map<String, ByteString> encodePassword(PasswordClauseContext clause) {
+    String text = decodeString(clause.stop);
+    if (clause.hashed != null) {
+      return encodeNativeHash(text);
+    }
+    String pluginName =
+        clause.plugin == null
+            ? ScrambleScheme.NATIVE.getPluginName()
+            : Clauses.decodeNameOrString(clause.plugin);
+    ScrambleScheme scheme =
+        ScrambleScheme.findByPluginName(pluginName)
+            .orElseThrow(() -> createUnsupportedError("Authentication plugin " + pluginName));
+    // Like MySQL, caching_sha2_password stores the salted hash alone.
+    return codec.encodePassword(
+        text, scheme == ScrambleScheme.NATIVE ? EnumSet.allOf(ScrambleScheme.class) : Set.of());
+  }
+
+  /** Without PASSWORD(), Doris expects a hash and MySQL the plain text. */
+  private Map<String, ByteString> encodePassword(SetPasswordContext statement) {
+    String text = decodeString(statement.STRING_LITERAL().getSymbol());
+    return statement.plainText == null && NATIVE_HASH.matcher(text).matches()
+        ? encodeNativeHash(text)
+        : codec.encodePassword(text, EnumSet.allOf(ScrambleScheme.class));
+  }
+
+  private Map<String, ByteString> encodeNativeHash(String hash) {
+    checkValid(
+        NATIVE_HASH.matcher(hash).matches(),
+        "Invalid password hash: expected * and 40 hexadecimal digits");
+    return codec.encodeNativeVerifier(HexFormat.of().parseHex(hash.substring(1)));
+  }
+
+  private TableName decodeScope(PrivilegeScopeContext scope) {
+    List<String> parts =
+        scope.scopePart().stream()
+            .map(
+                part ->
+                    part.identifier() == null ? Identity.ALL : decodeIdentifier(part.identifier()))
+            .toList();
+    parts =
+        parts.size() == 3 && parts.getFirst().equals(Identity.ALL)
+            ? parts.subList(1, 3)
+            : TableName.removeCatalog(parts, 2);
+    TableName name =
+        new TableName(
+            parts.size() == 1 ? context.getCurrentDatabase() : parts.getFirst(), parts.getLast());
+    checkValid(
+        !name.database().equals(Identity.ALL) || name.table().equals(Identity.ALL),
+        "Invalid scope %s: a table needs a database",
+        getSourceText(scope));
+    return name;
+  }
+
+  private static List<Privilege> decodePrivileges(PrivilegeContext syntax) {
+    String name = Ascii.toUpperCase(syntax.start.getText());
+    return name.equals("ALL")
+        ? DATA_PRIVILEGES
+        : List.of(
+            Enums.getIfPresent(Privilege.class, name.endsWith("_PRIV") ? name : name + "_PRIV")
+                .toJavaUtil()
+                .orElseThrow(() -> createUnsupportedError("Privilege " + name)));
+  }
+}

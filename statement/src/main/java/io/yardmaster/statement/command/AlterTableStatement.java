@@ -1,0 +1,152 @@
+package io.yardmaster.statement.command;
+
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static java.util.Objects.requireNonNullElse;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser.AddPartitionsContext;
+import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.DropPartitionContext;
+import io.yardmaster.sql.grammar.SqlParser.RenamePartitionContext;
+import io.yardmaster.sql.grammar.SqlParser.RenameTableContext;
+import io.yardmaster.sql.grammar.SqlParser.ReplaceTableContext;
+import io.yardmaster.sql.grammar.SqlParser.TableChangeContext;
+import io.yardmaster.statement.definition.DefinitionEditor;
+import io.yardmaster.statement.definition.PartitionDecoder;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.Errors;
+import io.yardmaster.statement.support.TableName;
+import java.util.List;
+import java.util.Map;
+
+/** ALTER TABLE. Changes of the definition are atomic together; the others apply one by one. */
+public final class AlterTableStatement {
+  private final AlterTableStatementContext statement;
+  private final StatementContext context;
+  private final TableName name;
+  private final Table table;
+
+  public AlterTableStatement(AlterTableStatementContext statement, StatementContext context) {
+    this.statement = statement;
+    this.context = context;
+    this.name = context.resolveTableName(statement.qualifiedName());
+    this.table = context.getTable(Privilege.ALTER_PRIV, name);
+  }
+
+  public void applyChanges(SqlTextParser parser) {
+    if (statement.definitionChange().isEmpty()) {
+      statement.tableChange().forEach(this::applyTableChange);
+      return;
+    }
+    DefinitionEditor editor = new DefinitionEditor(table.definition(), parser);
+    statement.definitionChange().forEach(editor::applyChange);
+    context.executeCommand(
+        Command.newBuilder()
+            .setAlterTable(
+                Command.AlterTable.newBuilder()
+                    .setTableId(table.id())
+                    .setExpectedDefinition(table.definition())
+                    .setDefinition(editor.getDefinition())));
+  }
+
+  private void applyTableChange(TableChangeContext change) {
+    switch (change) {
+      case AddPartitionsContext add -> addPartitions(add);
+      case DropPartitionContext drop ->
+          Errors.ignoreErrorsIf(
+              drop.ifExists() != null, () -> dropPartition(drop), ErrorCode.PARTITION_NOT_FOUND);
+      case RenamePartitionContext rename ->
+          renamePartition(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
+      case RenameTableContext rename -> renameTable(decodeIdentifier(rename.identifier()));
+      default -> replaceTable((ReplaceTableContext) change);
+    }
+  }
+
+  private void addPartitions(AddPartitionsContext change) {
+    List<PartitionDefinition> partitions =
+        new PartitionDecoder(table.definition()).decodeAddition(change);
+    boolean ifNotExists =
+        change.partitionDefinition() != null && change.partitionDefinition().ifNotExists() != null;
+    try {
+      context.executeCommand(
+          Command.newBuilder()
+              .setAddPartitions(
+                  Command.AddPartitions.newBuilder()
+                      .setTableId(table.id())
+                      .addAllPartitions(partitions)));
+    } catch (YardmasterException e) {
+      // IF NOT EXISTS covers a taken name, but not a range that overlaps another partition.
+      context.discardImage();
+      if (!ifNotExists
+          || context
+              .getImage()
+              .catalog()
+              .getTable(table.id())
+              .partitions()
+              .findByName(partitions.getFirst().getName())
+              .isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  private void dropPartition(DropPartitionContext change) {
+    context.executeCommand(
+        Command.newBuilder()
+            .setDropPartitions(
+                Command.DropPartitions.newBuilder()
+                    .setTableId(table.id())
+                    .addNames(decodeIdentifier(change.identifier()))
+                    .setForce(change.force != null)));
+  }
+
+  private void renamePartition(String partitionName, String newName) {
+    context.executeCommand(
+        Command.newBuilder()
+            .setRenamePartition(
+                Command.RenamePartition.newBuilder()
+                    .setTableId(table.id())
+                    .setName(partitionName)
+                    .setNewName(TableName.checkNewName(newName))));
+  }
+
+  private void renameTable(String newName) {
+    CatalogStatements.checkRenamePrivileges(context, name, name.withTable(newName));
+    context.executeCommand(
+        Command.newBuilder()
+            .setRenameTable(
+                Command.RenameTable.newBuilder()
+                    .setTableId(table.id())
+                    .setNewName(TableName.checkNewName(newName))));
+  }
+
+  private void replaceTable(ReplaceTableContext change) {
+    TableName otherName = name.withTable(decodeIdentifier(change.identifier()));
+    CatalogStatements.checkRenamePrivileges(context, name, otherName);
+    CatalogStatements.checkRenamePrivileges(context, otherName, name);
+    checkValid(!otherName.equals(name), "Cannot replace table '%s' with itself", name);
+    Map<String, String> properties = Clauses.decodeProperties(change.propertiesClause());
+    String swap = requireNonNullElse(properties.remove("swap"), "true");
+    Clauses.refuseProperties(properties);
+    checkValid(swap.matches("(?i)true|false"), "Invalid swap '%s': expected true or false", swap);
+    boolean dropsTable = !Boolean.parseBoolean(swap);
+    if (dropsTable) {
+      context.checkPrivilege(Privilege.DROP_PRIV, name);
+    }
+    context.executeCommand(
+        Command.newBuilder()
+            .setSwapTables(
+                Command.SwapTables.newBuilder()
+                    .setTableId(table.id())
+                    .setOtherTableId(context.getTable(Privilege.ALTER_PRIV, otherName).id())
+                    .setDropTable(dropsTable)));
+  }
+}

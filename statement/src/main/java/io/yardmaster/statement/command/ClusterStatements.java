@@ -1,0 +1,123 @@
+package io.yardmaster.statement.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.yardmaster.sql.Syntax.decodeString;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;
+import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
+import io.yardmaster.sql.grammar.SqlParser.StringListContext;
+import io.yardmaster.sql.grammar.SqlParser.TransferMasterContext;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.Clauses;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
+
+/** ALTER SYSTEM, CANCEL DECOMMISSION and ADMIN REPAIR. */
+public final class ClusterStatements {
+  private static final String RACK_PROPERTY = "tag.rack";
+
+  private final StatementContext context;
+
+  public ClusterStatements(StatementContext context) {
+    this.context = context;
+  }
+
+  public void executeStatement(ClusterStatementContext statement) {
+    context.checkGlobalPrivilege(
+        statement instanceof RepairTableContext ? Privilege.ADMIN_PRIV : Privilege.NODE_PRIV);
+    switch (statement) {
+      case AddNodesContext add -> addNodes(add);
+      case DropNodesContext drop ->
+          context.executeCommand(
+              Command.newBuilder()
+                  .setDropNodes(
+                      Command.DropNodes.newBuilder()
+                          .addAllAddresses(resolveNodes(drop.stringList()))));
+      case DecommissionNodesContext decommission ->
+          context.executeCommand(
+              Command.newBuilder()
+                  .setDecommissionNodes(
+                      Command.DecommissionNodes.newBuilder()
+                          .addAllAddresses(resolveNodes(decommission.stringList()))
+                          .setCancel(decommission.cancel != null)));
+      default ->
+          context.getCluster().master().administer(createAdminRequest(statement).build()).join();
+    }
+  }
+
+  private AdminRequest.Builder createAdminRequest(ClusterStatementContext statement) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    return switch (statement) {
+      case RepairTableContext repair ->
+          request.setRepairTableId(
+              context
+                  .getTable(Privilege.ADMIN_PRIV, context.resolveTableName(repair.qualifiedName()))
+                  .id());
+      case TransferMasterContext transfer ->
+          request.setTransferMaster(
+              transfer.STRING_LITERAL() == null ? "" : decodeAddress(transfer.stop));
+      case ChangeCoordinatorsContext change when change.drop != null ->
+          request.setRemoveCoordinator(decodeAddress(change.stop));
+      case ChangeCoordinatorsContext change when change.observer != null ->
+          request.setAddObserver(decodeAddress(change.stop));
+      default -> request.setAddVoter(decodeAddress(statement.stop));
+    };
+  }
+
+  private void addNodes(AddNodesContext statement) {
+    Map<String, String> properties = Clauses.decodeProperties(statement.propertiesClause());
+    String rack = requireNonNullElse(properties.remove(RACK_PROPERTY), "");
+    properties.remove("tag.location", "default");
+    Clauses.refuseProperties(properties);
+    List<String> addresses =
+        statement.stringList().STRING_LITERAL().stream()
+            .map(literal -> decodeAddress(literal.getSymbol()))
+            .toList();
+    context.executeCommand(
+        Command.newBuilder()
+            .setAddNodes(Command.AddNodes.newBuilder().addAllAddresses(addresses).setRack(rack)));
+  }
+
+  /** A node is named by its address or by its id. */
+  private List<String> resolveNodes(StringListContext list) {
+    return list.STRING_LITERAL().stream()
+        .map(TerminalNode::getSymbol)
+        .map(
+            literal -> {
+              Long nodeId = Longs.tryParse(decodeString(literal));
+              return nodeId == null
+                  ? decodeAddress(literal)
+                  : context.getImage().getNode(nodeId).getAddress();
+            })
+        .toList();
+  }
+
+  private static String decodeAddress(Token literal) {
+    String text = decodeString(literal).strip();
+    try {
+      HostAndPort address = HostAndPort.fromString(text).requireBracketsForIPv6();
+      checkArgument(
+          address.getPortOrDefault(0) > 0 && address.getHost().matches("[\\w.:-]{1,253}"));
+      return address.toString();
+    } catch (IllegalArgumentException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid address '%s': expected host:port".formatted(text),
+          e);
+    }
+  }
+}

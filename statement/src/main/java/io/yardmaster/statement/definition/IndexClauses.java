@@ -1,0 +1,59 @@
+package io.yardmaster.statement.definition;
+
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeIdentifiers;
+import static io.yardmaster.sql.Syntax.getSourceText;
+
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.sql.grammar.SqlParser.IndexDefinitionContext;
+import io.yardmaster.statement.support.SqlQuoting;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** INDEX clauses. Nodes have no indexes, so a clause is kept only as text for SHOW CREATE TABLE. */
+final class IndexClauses {
+  private IndexClauses() {}
+
+  static String formatIndex(
+      IndexDefinitionContext index, UnaryOperator<List<String>> columnMapping) {
+    StringJoiner text =
+        new StringJoiner(" ")
+            .add("INDEX")
+            .add(SqlQuoting.quoteIdentifier(decodeIdentifier(index.name)))
+            .add(
+                SqlQuoting.quoteIdentifiers(
+                    columnMapping.apply(decodeIdentifiers(index.identifierList()))));
+    if (index.kind != null) {
+      text.add("USING").add(index.kind.getText());
+    }
+    Stream.of(index.propertiesClause(), index.commentClause())
+        .filter(Objects::nonNull)
+        .forEach(clause -> text.add(getSourceText(clause)));
+    return text.toString();
+  }
+
+  /** Follows a renamed or dropped column. An index that loses all its columns is removed. */
+  static void mapColumns(
+      TableDefinition.Builder table,
+      SqlTextParser parser,
+      UnaryOperator<List<String>> columnMapping) {
+    List<String> clauses =
+        table.getIndexClausesList().stream()
+            .map(
+                clause ->
+                    parser
+                        .parse(SqlText.tokenize(clause), SqlParser::standaloneIndex)
+                        .indexDefinition())
+            .filter(
+                index -> !columnMapping.apply(decodeIdentifiers(index.identifierList())).isEmpty())
+            .map(index -> formatIndex(index, columnMapping))
+            .toList();
+    table.clearIndexClauses().addAllIndexClauses(clauses);
+  }
+}

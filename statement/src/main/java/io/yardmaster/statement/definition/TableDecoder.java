@@ -1,0 +1,311 @@
+package io.yardmaster.statement.definition;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeIdentifiers;
+import static io.yardmaster.sql.Syntax.decodeInt;
+import static io.yardmaster.sql.Syntax.decodeString;
+import static io.yardmaster.sql.Syntax.getSourceText;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static io.yardmaster.statement.support.Errors.createError;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.type.Values;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Distribution;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TableDefinitionOrBuilder;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.sql.grammar.SqlParser.DistributionClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.KeyClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.PartitionClauseContext;
+import io.yardmaster.sql.grammar.SqlParser.TableDefinitionContext;
+import io.yardmaster.sql.grammar.SqlParser.TableElementContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import io.yardmaster.statement.support.Tables;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes and validates the clauses of CREATE TABLE. */
+public final class TableDecoder {
+  public static final String DELETE_MARKER_NAME = "__DORIS_DELETE_SIGN__";
+
+  private static final String HIDDEN_SEQUENCE_NAME = "__DORIS_SEQUENCE_COL__";
+  private static final int DEFAULT_REPLICATION_FACTOR = 3;
+  private static final int DEFAULT_BUCKET_COUNT = 10;
+  private static final int MAX_BUCKET_COUNT = 1_024;
+  private static final int MAX_DEFAULT_KEY_COLUMNS = 3;
+
+  private TableDecoder() {}
+
+  /** Decodes a statement that lists its columns. */
+  public static Command.CreateTable decodeTable(TableName name, TableDefinitionContext syntax) {
+    List<ColumnDefinition> columns = new ArrayList<>();
+    for (TableElementContext element : syntax.tableElement()) {
+      if (element.keyConstraint() != null) {
+        throw createError(
+            ErrorCode.NOT_SUPPORTED,
+            "%s is not supported in the column list; write UNIQUE KEY(...) after it",
+            getSourceText(element));
+      } else if (element.columnDefinition() != null) {
+        columns.add(ColumnDecoder.decodeColumn(element.columnDefinition()));
+      }
+    }
+    return decodeTable(name, syntax, columns);
+  }
+
+  /** Decodes every clause but the columns, which are given. */
+  public static Command.CreateTable decodeTable(
+      TableName name, TableDefinitionContext syntax, List<ColumnDefinition> columns) {
+    checkValid(!columns.isEmpty(), "Table '%s' needs at least one column", name);
+    if (syntax.engine != null && !decodeIdentifier(syntax.engine).equalsIgnoreCase("olap")) {
+      throw createUnsupportedError("ENGINE=" + decodeIdentifier(syntax.engine));
+    }
+    TableDefinition.Builder table =
+        TableDefinition.newBuilder().setComment(Clauses.decodeComment(syntax.commentClause()));
+    columns.forEach(
+        column -> DefinitionEditor.insertColumn(table, table.getColumnsCount(), column));
+    applyKey(syntax.keyClause(), table);
+    for (int index = 0; index < columns.size(); index++) {
+      DefinitionEditor.checkKeyModel(table, index);
+    }
+    applyIndexes(syntax.tableElement(), table);
+    if (syntax.partitionClause() != null) {
+      table.setPartitioning(decodePartitioning(syntax.partitionClause(), table));
+    }
+    table.setDistribution(decodeDistribution(syntax.distributionClause(), table));
+    if (table.getKeyModel() == KeyModel.UNIQUE) {
+      addDeleteMarker(table);
+    }
+    applyProperties(Clauses.decodeProperties(syntax.propertiesClause()), table);
+
+    TableDefinition definition = table.build();
+    return createCommand(
+        name,
+        definition,
+        syntax.partitionClause() == null
+            ? List.of()
+            : new PartitionDecoder(definition)
+                .decodeElements(syntax.partitionClause().partitionElement()));
+  }
+
+  /** Returns the command of {@code CREATE TABLE name LIKE template}. */
+  public static Command.CreateTable copyTable(TableName name, Table template) {
+    return createCommand(
+        name,
+        template.definition(),
+        template.partitions().getEntries().stream().map(PartitionIndex.Entry::definition).toList());
+  }
+
+  static Distribution decodeDistribution(
+      @Nullable DistributionClauseContext clause, TableDefinitionOrBuilder table) {
+    boolean mergesRows = table.getKeyModel() != KeyModel.DUPLICATE;
+    List<String> defaultNames =
+        mergesRows ? Tables.getNames(Tables.getKeyColumns(table)) : List.of();
+    List<String> names = clause == null ? defaultNames : decodeIdentifiers(clause.identifierList());
+    if (names.isEmpty() && mergesRows) {
+      throw createUnsupportedError(
+          "DISTRIBUTED BY RANDOM with %s KEY".formatted(table.getKeyModel()));
+    }
+    int bucketCount =
+        clause == null || clause.INTEGER_LITERAL() == null
+            ? DEFAULT_BUCKET_COUNT
+            : decodeInt(clause.INTEGER_LITERAL().getSymbol());
+    checkValid(
+        bucketCount >= 1 && bucketCount <= MAX_BUCKET_COUNT,
+        "Invalid BUCKETS %d: expected 1 to %d",
+        bucketCount,
+        MAX_BUCKET_COUNT);
+    return Distribution.newBuilder()
+        .addAllColumnIds(resolveRoutingColumns("Distribution", names, table))
+        .setBucketCount(bucketCount)
+        .build();
+  }
+
+  private static Command.CreateTable createCommand(
+      TableName name, TableDefinition definition, List<PartitionDefinition> partitions) {
+    boolean isPartitioned = definition.getPartitioning().getKind() != Partitioning.Kind.NONE;
+    return Command.CreateTable.newBuilder()
+        .setDatabase(name.database())
+        .setName(TableName.checkNewName(name.table()))
+        .setDefinition(definition)
+        .addAllPartitions(
+            isPartitioned
+                ? partitions
+                : List.of(PartitionDefinition.newBuilder().setName(name.table()).build()))
+        .build();
+  }
+
+  private static void applyKey(@Nullable KeyClauseContext clause, TableDefinition.Builder table) {
+    if (clause == null) {
+      inferKey(table);
+      return;
+    }
+    List<String> names = decodeIdentifiers(clause.identifierList());
+    for (int index = 0; index < names.size(); index++) {
+      checkValid(
+          Tables.getColumnIndex(table, names.get(index)) == index,
+          "Key columns must be the table's first columns, in their order: '%s' is not column %d",
+          names.get(index),
+          index + 1);
+    }
+    table
+        .setKeyModel(KeyModel.valueOf(Ascii.toUpperCase(clause.model.getText())))
+        .setKeyColumnCount(names.size());
+  }
+
+  private static void inferKey(TableDefinition.Builder table) {
+    int firstAggregated =
+        Iterables.indexOf(
+            table.getColumnsList(),
+            column -> column.getColumn().getAggregation() != Aggregation.NO_AGGREGATION);
+    if (firstAggregated >= 0) {
+      table.setKeyModel(KeyModel.AGGREGATE).setKeyColumnCount(Math.max(1, firstAggregated));
+    } else {
+      long sortableCount =
+          table.getColumnsList().stream()
+              .limit(MAX_DEFAULT_KEY_COLUMNS)
+              .takeWhile(column -> !Types.isFloatingPoint(column.getColumn().getType()))
+              .count();
+      table.setKeyModel(KeyModel.DUPLICATE).setKeyColumnCount((int) sortableCount);
+    }
+  }
+
+  private static void applyIndexes(
+      List<TableElementContext> elements, TableDefinition.Builder table) {
+    for (TableElementContext element : elements) {
+      if (element.indexDefinition() != null) {
+        decodeIdentifiers(element.indexDefinition().identifierList())
+            .forEach(name -> Tables.getColumnIndex(table, name));
+        table.addIndexClauses(
+            IndexClauses.formatIndex(element.indexDefinition(), UnaryOperator.identity()));
+      }
+    }
+  }
+
+  private static Partitioning decodePartitioning(
+      PartitionClauseContext clause, TableDefinition.Builder table) {
+    Partitioning.Kind kind = Partitioning.Kind.valueOf(Ascii.toUpperCase(clause.kind.getText()));
+    Partitioning.Builder partitioning =
+        Partitioning.newBuilder().setKind(kind).setAutomatic(clause.auto != null);
+    if (clause.truncated == null) {
+      checkValid(
+          clause.auto == null || kind == Partitioning.Kind.LIST,
+          "AUTO PARTITION BY RANGE needs date_trunc(column, 'unit')");
+      return partitioning
+          .addAllColumnIds(
+              resolveRoutingColumns("Partition", decodeIdentifiers(clause.identifierList()), table))
+          .build();
+    }
+    String name = decodeIdentifier(clause.truncated);
+    String unit = Ascii.toLowerCase(decodeString(clause.unit));
+    DataType type = table.getColumns(Tables.getColumnIndex(table, name)).getColumn().getType();
+    boolean fitsType =
+        switch (unit) {
+          case "year", "quarter", "month", "week", "day" -> Types.isTemporal(type);
+          case "hour" -> type.equals(Types.DATETIME);
+          default -> throw createUnsupportedError("Partition unit '%s'".formatted(unit));
+        };
+    checkValid(
+        kind == Partitioning.Kind.RANGE && fitsType,
+        "Cannot partition by %s on date_trunc(%s, '%s') of type %s",
+        kind,
+        name,
+        unit,
+        Types.format(type));
+    return partitioning
+        .setAutomatic(true)
+        .setTimeUnit(unit)
+        .addAllColumnIds(resolveRoutingColumns("Partition", List.of(name), table))
+        .build();
+  }
+
+  /** Nodes merge rows within one tablet, so all rows of a key must be routed to the same one. */
+  private static List<Integer> resolveRoutingColumns(
+      String role, List<String> names, TableDefinitionOrBuilder table) {
+    Set<Integer> columnIds = new LinkedHashSet<>();
+    for (String name : names) {
+      int index = Tables.getColumnIndex(table, name);
+      Column column = table.getColumns(index).getColumn();
+      checkValid(
+          table.getKeyModel() == KeyModel.DUPLICATE || index < table.getKeyColumnCount(),
+          "%s column '%s' must be part of the %s KEY",
+          role,
+          name,
+          table.getKeyModel());
+      checkValid(
+          !Types.isFloatingPoint(column.getType()),
+          "%s column '%s' cannot be FLOAT or DOUBLE",
+          role,
+          name);
+      checkValid(columnIds.add(column.getColumnId()), "%s column '%s' is given twice", role, name);
+    }
+    return List.copyOf(columnIds);
+  }
+
+  private static void addDeleteMarker(TableDefinition.Builder table) {
+    ColumnDefinition.Builder marker =
+        ColumnTypes.describeType(Types.BOOLEAN).setName(DELETE_MARKER_NAME).setHidden(true);
+    marker
+        .getColumnBuilder()
+        .setNullable(false)
+        .setDefaultValue(Values.toLiteral(false, Types.BOOLEAN));
+    table.setDeleteMarkerColumnId(
+        DefinitionEditor.insertColumn(table, table.getColumnsCount(), marker.build()));
+  }
+
+  private static void applyProperties(
+      Map<String, String> properties, TableDefinition.Builder table) {
+    table.setReplicationFactor(
+        TableProperties.removeReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR));
+    String sequenceName = properties.remove(TableProperties.SEQUENCE_COLUMN);
+    String sequenceType = properties.remove(TableProperties.SEQUENCE_TYPE);
+    if (sequenceType != null) {
+      checkValid(
+          sequenceName == null,
+          "%s and %s exclude each other",
+          TableProperties.SEQUENCE_COLUMN,
+          TableProperties.SEQUENCE_TYPE);
+      sequenceName = HIDDEN_SEQUENCE_NAME;
+      DataType type =
+          ColumnTypes.resolveType(
+                  Ascii.toLowerCase(sequenceType).replaceFirst("\\(\\d+\\)$", ""), List.of())
+              .getColumn()
+              .getType();
+      DefinitionEditor.insertColumn(
+          table,
+          table.getColumnsCount(),
+          ColumnTypes.describeType(type).setName(sequenceName).setHidden(true).build());
+    }
+    if (sequenceName != null) {
+      int index = Tables.getColumnIndex(table, sequenceName);
+      Column column = table.getColumns(index).getColumn();
+      checkValid(
+          table.getKeyModel() == KeyModel.UNIQUE
+              && index >= table.getKeyColumnCount()
+              && (Types.isInteger(column.getType()) || Types.isTemporal(column.getType())),
+          "Sequence column '%s' must be an integer, DATE or DATETIME value column of a UNIQUE KEY table",
+          sequenceName);
+      table.setSequenceColumnId(column.getColumnId());
+    }
+    TableProperties.checkStorable(properties);
+    table.putAllProperties(properties);
+  }
+}

@@ -1,0 +1,156 @@
+package io.yardmaster.statement.definition;
+
+import static io.yardmaster.statement.support.SqlQuoting.doubleQuoteString;
+import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifier;
+import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifiers;
+import static io.yardmaster.statement.support.SqlQuoting.quoteString;
+import static java.util.stream.Collectors.joining;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.statement.support.Tables;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints the statement that recreates a table or view. Tools such as SQLAlchemy parse the layout.
+ */
+public final class TablePrinter {
+  private TablePrinter() {}
+
+  public static String formatTable(Table table) {
+    TableDefinition definition = table.definition();
+    StringJoiner lines =
+        new StringJoiner("\n").add("CREATE TABLE " + quoteIdentifier(table.name()) + " (");
+    lines.add(
+        Stream.concat(
+                Tables.getVisibleColumns(definition).stream().map(TablePrinter::formatColumn),
+                definition.getIndexClausesList().stream())
+            .collect(joining(",\n  ", "  ", "\n) ENGINE=OLAP")));
+    if (definition.getKeyColumnCount() > 0) {
+      lines.add(definition.getKeyModel() + " KEY" + formatNames(Tables.getKeyColumns(definition)));
+    }
+    if (!definition.getComment().isEmpty()) {
+      lines.add("COMMENT " + quoteString(definition.getComment()));
+    }
+    if (definition.getPartitioning().getKind() != Partitioning.Kind.NONE) {
+      lines.add(formatPartitioning(table));
+    }
+    List<ColumnDefinition> hashColumns = Tables.getDistributionColumns(definition);
+    lines.add(
+        "DISTRIBUTED BY "
+            + (hashColumns.isEmpty() ? "RANDOM" : "HASH" + formatNames(hashColumns))
+            + " BUCKETS "
+            + definition.getDistribution().getBucketCount());
+    return lines
+        .add(
+            TableProperties.getPrintedProperties(definition).entrySet().stream()
+                .map(
+                    property ->
+                        doubleQuoteString(property.getKey())
+                            + " = "
+                            + doubleQuoteString(property.getValue()))
+                .collect(joining(",\n", "PROPERTIES (\n", "\n);")))
+        .toString();
+  }
+
+  public static String formatView(ViewDefinition view) {
+    return "CREATE VIEW "
+        + quoteIdentifier(view.getName())
+        + (view.getColumnNamesCount() == 0 ? "" : " " + quoteIdentifiers(view.getColumnNamesList()))
+        + (view.getComment().isEmpty() ? "" : " COMMENT " + quoteString(view.getComment()))
+        + " AS "
+        + view.getQueryText();
+  }
+
+  /** Returns the default without quotes, or null if the column has none. */
+  public static @Nullable String formatDefault(ColumnDefinition column) {
+    if (column.getDefaultCurrentTimestamp()) {
+      return column.getColumn().getType().equals(Types.DATE) ? "CURRENT_DATE" : "CURRENT_TIMESTAMP";
+    }
+    return ColumnTypes.formatLiteral(column.getColumn().getDefaultValue(), column);
+  }
+
+  /** Returns what follows VALUES in a partition's definition. */
+  public static String formatPartitionValues(
+      PartitionDefinition partition, List<ColumnDefinition> columns) {
+    if (columns.isEmpty()) {
+      return "";
+    }
+    if (partition.getListKeysCount() > 0) {
+      return partition.getListKeysList().stream()
+          .map(key -> formatKey(key, columns))
+          .collect(joining(", ", "IN (", ")"));
+    }
+    String upperBound =
+        partition.hasUpperBound() ? formatKey(partition.getUpperBound(), columns) : "(MAXVALUE)";
+    return partition.getLowerBound().getValuesCount() == 0
+        ? "LESS THAN " + upperBound
+        : "[" + formatKey(partition.getLowerBound(), columns) + ", " + upperBound + ")";
+  }
+
+  static String formatColumn(ColumnDefinition column) {
+    StringJoiner words =
+        new StringJoiner(" ").add(quoteIdentifier(column.getName())).add(column.getDeclaredType());
+    if (column.getColumn().getAggregation() != Aggregation.NO_AGGREGATION) {
+      words.add(column.getColumn().getAggregation().name());
+    }
+    words.add(column.getColumn().getNullable() ? "NULL" : "NOT NULL");
+    String defaultText = formatDefault(column);
+    if (defaultText != null) {
+      words
+          .add("DEFAULT")
+          .add(column.getDefaultCurrentTimestamp() ? defaultText : quoteString(defaultText));
+    }
+    if (!column.getComment().isEmpty()) {
+      words.add("COMMENT").add(quoteString(column.getComment()));
+    }
+    return words.toString();
+  }
+
+  private static String formatPartitioning(Table table) {
+    Partitioning partitioning = table.definition().getPartitioning();
+    List<ColumnDefinition> columns = Tables.getPartitionColumns(table.definition());
+    String expression =
+        partitioning.getTimeUnit().isEmpty()
+            ? formatNames(columns)
+            : "(date_trunc(%s, %s))"
+                .formatted(
+                    quoteIdentifier(columns.getFirst().getName()),
+                    quoteString(partitioning.getTimeUnit()));
+    return (partitioning.getAutomatic() ? "AUTO " : "")
+        + "PARTITION BY "
+        + partitioning.getKind()
+        + expression
+        + table.partitions().getEntries().stream()
+            .map(
+                entry ->
+                    "PARTITION "
+                        + quoteIdentifier(entry.name())
+                        + " VALUES "
+                        + formatPartitionValues(entry.definition(), columns))
+            .collect(joining(",\n", "\n(", ")"));
+  }
+
+  private static String formatKey(PartitionKey key, List<ColumnDefinition> columns) {
+    StringJoiner values = new StringJoiner(", ", "(", ")");
+    for (int index = 0; index < key.getValuesCount(); index++) {
+      String text = ColumnTypes.formatLiteral(key.getValues(index), columns.get(index));
+      values.add(text == null ? "NULL" : doubleQuoteString(text));
+    }
+    return values.toString();
+  }
+
+  private static String formatNames(List<ColumnDefinition> columns) {
+    return quoteIdentifiers(Tables.getNames(columns));
+  }
+}

@@ -1,0 +1,261 @@
+package io.yardmaster.statement.listing;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.net.HostAndPort;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.master.client.ClusterHealth;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.planner.context.CatalogRelation;
+import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.sql.grammar.SqlParser.ClusterListingContext;
+import io.yardmaster.sql.grammar.SqlParser.PartitionSelectionContext;
+import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowCoordinatorsContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowDataContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowPartitionsContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowReplicaDistributionContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowReplicasContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowTabletContext;
+import io.yardmaster.statement.definition.TablePrinter;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The SHOW statements about nodes, coordinators, partitions and replicas. */
+public final class ClusterListings {
+  private final StatementContext context;
+  private final VisibleCatalog catalog;
+  private final ClusterHealth health;
+
+  public ClusterListings(StatementContext context, VisibleCatalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+    this.health = context.getCluster().health();
+  }
+
+  public VirtualTable createListing(ClusterListingContext syntax) {
+    if (!(syntax instanceof ShowPartitionsContext || syntax instanceof ShowDataContext)) {
+      context.getIdentity().checkCanSeeCluster(context.getImage());
+    }
+    return switch (syntax) {
+      case ShowNodesContext _ -> listNodes();
+      case ShowCoordinatorsContext _ -> listCoordinators();
+      case ShowPartitionsContext show -> listPartitions(getTable(show.qualifiedName()));
+      case ShowTabletContext show -> showTablet(Clauses.decodeLong(show.stop));
+      case ShowReplicasContext show ->
+          listReplicas(getPartitions(show.qualifiedName(), show.partitionSelection()));
+      case ShowReplicaDistributionContext show ->
+          listReplicaDistribution(getPartitions(show.qualifiedName(), show.partitionSelection()));
+      default -> listDataSizes(((ShowDataContext) syntax).qualifiedName());
+    };
+  }
+
+  private VirtualTable listNodes() {
+    Map<Long, NodeStatus> statuses =
+        Maps.uniqueIndex(health.getStatus().getNodesList(), NodeStatus::getNodeId);
+    record Row(StorageNode node, NodeStatus status) {}
+    return new Listing<Row>()
+        .addInteger("BackendId", row -> row.node().getId())
+        .addText("Host", row -> getHost(row.node().getAddress()))
+        .addInteger("HeartbeatPort", row -> getPort(row.node().getAddress()))
+        .addText(
+            "LastStartTime", row -> Formats.formatTime(row.status().getStartTimeMillis(), context))
+        .addText(
+            "LastHeartbeat",
+            row -> Formats.formatTime(row.status().getLastHeartbeatMillis(), context))
+        .addText("Alive", row -> row.status().getAlive())
+        .addText("SystemDecommissioned", row -> row.node().getDecommissioning())
+        .addInteger("TabletNum", row -> row.status().getReplicaCount())
+        .addText("AvailCapacity", row -> Formats.formatSize(row.status().getDiskAvailableBytes()))
+        .addText("TotalCapacity", row -> Formats.formatSize(row.status().getDiskTotalBytes()))
+        .addText(
+            "UsedPct",
+            row ->
+                Formats.formatPercentage(
+                    row.status().getDiskTotalBytes() - row.status().getDiskAvailableBytes(),
+                    row.status().getDiskTotalBytes()))
+        .addInteger("MaxRowsetCount", row -> row.status().getHighestRowsetCount())
+        .addText("Rack", row -> row.node().getRack())
+        .addText("ErrMsg", row -> row.status().getError())
+        .build(
+            () ->
+                context.getImage().nodes().values().stream()
+                    .map(
+                        node ->
+                            new Row(
+                                node,
+                                statuses.getOrDefault(
+                                    node.getId(), NodeStatus.getDefaultInstance()))));
+  }
+
+  private VirtualTable listCoordinators() {
+    Membership members = health.getMembership();
+    ClusterState cluster = context.getImage().cluster();
+    Map<String, CoordinatorStatus> statuses =
+        Maps.uniqueIndex(
+            health.getStatus().getCoordinatorsList(), CoordinatorStatus::getRpcAddress);
+    return new Listing<CoordinatorStatus>()
+        .addText("Name", CoordinatorStatus::getName)
+        .addText("Host", status -> getHost(status.getRpcAddress()))
+        .addInteger("EditLogPort", status -> getPort(status.getRpcAddress()))
+        .addInteger("HttpPort", status -> getPort(status.getHttpAddress()))
+        .addInteger("QueryPort", status -> getPort(status.getMysqlAddress()))
+        .addText(
+            "Role",
+            status -> members.voters().contains(status.getRpcAddress()) ? "FOLLOWER" : "OBSERVER")
+        .addText("IsMaster", status -> status.getRpcAddress().equals(cluster.getMasterAddress()))
+        .addInteger("ClusterId", _ -> cluster.getClusterId())
+        .addText("Alive", CoordinatorStatus::getAlive)
+        .addInteger("ReplayedJournalId", CoordinatorStatus::getJournalIndex)
+        .addInteger("Epoch", _ -> cluster.getEpoch())
+        .build(
+            () ->
+                Stream.concat(members.voters().stream(), members.observers().stream())
+                    .map(
+                        address ->
+                            statuses.getOrDefault(
+                                address,
+                                CoordinatorStatus.newBuilder().setRpcAddress(address).build())));
+  }
+
+  private VirtualTable listPartitions(Table table) {
+    List<ColumnDefinition> columns = Tables.getPartitionColumns(table.definition());
+    List<String> hashColumns = Tables.getNames(Tables.getDistributionColumns(table.definition()));
+    return new Listing<Partition>()
+        .addInteger("PartitionId", Partition::id)
+        .addText("PartitionName", partition -> partition.definition().getName())
+        .addInteger("VisibleVersion", Partition::visibleVersion)
+        .addInteger("CommittedVersion", Partition::committedVersion)
+        .addText("State", partition -> partition.created() ? "NORMAL" : "CREATING")
+        .addText("PartitionKey", _ -> String.join(", ", Tables.getNames(columns)))
+        .addText(
+            "Range",
+            partition -> TablePrinter.formatPartitionValues(partition.definition(), columns))
+        .addText(
+            "DistributionKey",
+            _ -> hashColumns.isEmpty() ? "RANDOM" : String.join(", ", hashColumns))
+        .addInteger("Buckets", partition -> partition.layout().getBucketCount())
+        .addInteger("ReplicationNum", partition -> partition.layout().getReplicationFactor())
+        .addInteger("LoadedRowCount", Partition::rowCount)
+        .build(Tables.getPartitions(context.getImage(), table, List.of())::stream);
+  }
+
+  private VirtualTable showTablet(long tabletId) {
+    MetadataImage image = context.getImage();
+    return new Listing<Partition>()
+        .addText(
+            "DbName",
+            partition -> image.catalog().getDatabaseOf(image.getTableOf(partition)).name())
+        .addText("TableName", partition -> image.getTableOf(partition).name())
+        .addText("PartitionName", partition -> partition.definition().getName())
+        .addInteger("TableId", Partition::tableId)
+        .addInteger("PartitionId", Partition::id)
+        .addInteger("Order", partition -> partition.layout().findBucket(tabletId))
+        .build(
+            () ->
+                image.partitions().values().stream()
+                    .filter(partition -> partition.layout().findBucket(tabletId) >= 0));
+  }
+
+  private VirtualTable listReplicas(List<Partition> partitions) {
+    return new Listing<ReplicaReport>()
+        .addInteger("TabletId", report -> report.placement().tabletId())
+        .addInteger("ReplicaId", report -> report.placement().replica().id())
+        .addInteger("BackendId", report -> report.placement().replica().nodeId())
+        .addText("PartitionName", report -> report.placement().partition().definition().getName())
+        .addInteger("Version", report -> report.getFigure(ReplicaInfo::getContiguousVersion))
+        .addInteger("VisibleVersion", report -> report.placement().partition().visibleVersion())
+        .addInteger("VersionCount", report -> report.getFigure(ReplicaInfo::getRowsetCount))
+        .addInteger("RowCount", report -> report.getFigure(ReplicaInfo::getRowCount))
+        .addInteger("LocalDataSize", report -> report.getFigure(ReplicaInfo::getSizeBytes))
+        .addText("State", report -> report.placement().replica().state())
+        .addText("IsBad", ReplicaReport::isBad)
+        .addText("Status", ReplicaReport::getStatus)
+        .build(() -> ReplicaReport.fetchReports(partitions, context).stream());
+  }
+
+  private VirtualTable listReplicaDistribution(List<Partition> partitions) {
+    Multiset<Long> nodeIds = HashMultiset.create();
+    PlacedReplica.listReplicas(partitions)
+        .forEach(placement -> nodeIds.add(placement.replica().nodeId()));
+    return new Listing<Long>()
+        .addInteger("BackendId", nodeId -> nodeId)
+        .addInteger("ReplicaNum", nodeIds::count)
+        .addText(
+            "NumPercent", nodeId -> Formats.formatPercentage(nodeIds.count(nodeId), nodeIds.size()))
+        .build(context.getImage().nodes().keySet()::stream);
+  }
+
+  /** The size is NULL if a node did not answer, since a partial sum would look like lost data. */
+  private VirtualTable listDataSizes(@Nullable QualifiedNameContext name) {
+    List<Table> tables =
+        name != null
+            ? List.of(getTable(name))
+            : catalog
+                .listRelations(context.getCurrentDatabase())
+                .flatMap(
+                    relation ->
+                        relation.content() instanceof CatalogRelation.StoredTable(Table table)
+                            ? Stream.of(table)
+                            : Stream.empty())
+                .toList();
+    List<Partition> partitions =
+        tables.stream()
+            .flatMap(table -> Tables.getPartitions(context.getImage(), table, List.of()).stream())
+            .toList();
+    ListMultimap<Long, ReplicaReport> reports =
+        Multimaps.index(
+            ReplicaReport.fetchReports(partitions, context),
+            report -> report.placement().partition().tableId());
+    return new Listing<Table>()
+        .addText("TableName", Table::name)
+        .addText(
+            "Size",
+            table ->
+                reports.get(table.id()).stream().allMatch(ReplicaReport::nodeAnswered)
+                    ? Formats.formatSize(
+                        reports.get(table.id()).stream()
+                            .flatMap(report -> report.info().stream())
+                            .mapToLong(ReplicaInfo::getSizeBytes)
+                            .sum())
+                    : null)
+        .addInteger("ReplicaCount", table -> reports.get(table.id()).size())
+        .addInteger("LoadedRowCount", table -> Tables.countLoadedRows(context.getImage(), table))
+        .build(tables::stream);
+  }
+
+  private Table getTable(QualifiedNameContext name) {
+    return catalog.getTable(context.resolveTableName(name));
+  }
+
+  private List<Partition> getPartitions(
+      QualifiedNameContext name, @Nullable PartitionSelectionContext selection) {
+    return Tables.getPartitions(
+        context.getImage(), getTable(name), Clauses.decodePartitionNames(selection));
+  }
+
+  private static String getHost(String address) {
+    return HostAndPort.fromString(address).getHost();
+  }
+
+  private static @Nullable Integer getPort(String address) {
+    return address.isEmpty() ? null : HostAndPort.fromString(address).getPort();
+  }
+}

@@ -1,0 +1,78 @@
+package io.yardmaster.statement.listing;
+
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.protocol.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a virtual table with one row for each {@code T}. A column's name stands beside its value.
+ */
+public final class Listing<T> {
+  private final List<NamedColumn> columns = new ArrayList<>();
+  private final List<Cell<T>> cells = new ArrayList<>();
+
+  /** Computes one column of a row. */
+  public interface Cell<T> {
+    @Nullable Object getValue(T item);
+  }
+
+  /** Returns a table of string columns, whose names are separated by spaces, with constant rows. */
+  @SafeVarargs
+  static VirtualTable ofConstants(String columnNames, List<String>... rows) {
+    Listing<List<String>> listing = new Listing<>();
+    for (String name : Splitter.on(' ').split(columnNames)) {
+      int index = listing.columns.size();
+      listing.addText(name, row -> row.get(index));
+    }
+    List<List<String>> items = List.of(rows);
+    return listing.build(items::stream);
+  }
+
+  /** Adds a column with the {@code toString} of each value. */
+  @CanIgnoreReturnValue
+  public Listing<T> addText(String name, Cell<T> cell) {
+    return addColumn(name, Types.STRING, item -> Objects.toString(cell.getValue(item), null));
+  }
+
+  /** Adds a BIGINT column, whose values are any {@link Number}. */
+  @CanIgnoreReturnValue
+  public Listing<T> addInteger(String name, Cell<T> cell) {
+    return addColumn(
+        name,
+        Types.BIGINT,
+        item -> cell.getValue(item) instanceof Number number ? number.longValue() : null);
+  }
+
+  /** Adds columns that clients select and that have no counterpart here. */
+  @CanIgnoreReturnValue
+  Listing<T> addNulls(DataType type, String columnNames) {
+    Splitter.on(' ').split(columnNames).forEach(name -> addColumn(name, type, _ -> null));
+    return this;
+  }
+
+  public VirtualTable build(Supplier<Stream<T>> items) {
+    return new VirtualTable(List.copyOf(columns), () -> items.get().map(this::createRow).toList());
+  }
+
+  @CanIgnoreReturnValue
+  private Listing<T> addColumn(String name, DataType type, Cell<T> cell) {
+    columns.add(new NamedColumn(name, type));
+    cells.add(cell);
+    return this;
+  }
+
+  private List<@Nullable Object> createRow(T item) {
+    List<@Nullable Object> row = new ArrayList<>(cells.size());
+    cells.forEach(cell -> row.add(cell.getValue(item)));
+    return row;
+  }
+}

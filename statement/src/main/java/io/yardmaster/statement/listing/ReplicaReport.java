@@ -1,0 +1,95 @@
+package io.yardmaster.statement.listing;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.rpc.Lane;
+import io.yardmaster.statement.session.StatementContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a node says of a replica now. The journal holds no sizes or versions of single replicas. */
+record ReplicaReport(PlacedReplica placement, boolean nodeAnswered, Optional<ReplicaInfo> info) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Asks all the nodes concurrently, with one call each. */
+  static List<ReplicaReport> fetchReports(List<Partition> partitions, StatementContext context) {
+    MetadataImage image = context.getImage();
+    List<PlacedReplica> placements = PlacedReplica.listReplicas(partitions);
+    Map<Long, CompletableFuture<Reply>> calls = new HashMap<>();
+    PlacedReplica.groupByNode(placements)
+        .forEach(
+            (nodeId, replicas) -> {
+              Request request =
+                  image
+                      .newRequest(nodeId)
+                      .setGetReplicas(
+                          GetReplicasRequest.newBuilder()
+                              .addAllTabletIds(Lists.transform(replicas, PlacedReplica::tabletId)))
+                      .build();
+              calls.put(
+                  nodeId,
+                  context
+                      .getCluster()
+                      .storageClient()
+                      .call(image.getNode(nodeId).getAddress(), Lane.QUERY, request, TIMEOUT)
+                      .exceptionally(_ -> Reply.getDefaultInstance()));
+            });
+
+    Set<Long> answeredNodeIds = new HashSet<>();
+    Map<Long, ReplicaInfo> infoByReplicaId = new HashMap<>();
+    calls.forEach(
+        (nodeId, call) -> {
+          Reply reply = context.awaitResult(call);
+          if (reply.hasGetReplicas()) {
+            answeredNodeIds.add(nodeId);
+            reply
+                .getGetReplicas()
+                .getReplicasList()
+                .forEach(info -> infoByReplicaId.put(info.getReplicaId(), info));
+          }
+        });
+    return placements.stream()
+        .map(
+            placement ->
+                new ReplicaReport(
+                    placement,
+                    answeredNodeIds.contains(placement.replica().nodeId()),
+                    Optional.ofNullable(infoByReplicaId.get(placement.replica().id()))))
+        .toList();
+  }
+
+  @Nullable Number getFigure(Function<ReplicaInfo, Number> accessor) {
+    return info.map(accessor).orElse(null);
+  }
+
+  boolean isBad() {
+    return placement.replica().state() == ReplicaState.QUARANTINED
+        || info.filter(ReplicaInfo::getCorrupt).isPresent();
+  }
+
+  String getStatus() {
+    if (info.isEmpty()) {
+      return nodeAnswered ? "MISSING" : "DEAD";
+    }
+    if (isBad()) {
+      return "BAD";
+    }
+    return info.get().getContiguousVersion() < placement.partition().visibleVersion()
+        ? "VERSION_ERROR"
+        : "OK";
+  }
+}

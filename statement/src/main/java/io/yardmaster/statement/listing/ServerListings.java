@@ -1,0 +1,224 @@
+package io.yardmaster.statement.listing;
+
+import static io.yardmaster.sql.Syntax.decodeKeyword;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
+import io.yardmaster.metadata.proto.Account;
+import io.yardmaster.metadata.proto.Grant;
+import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.sql.grammar.SqlParser.ServerListingContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowConstantsContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowGrantsContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowProcessListContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowRolesContext;
+import io.yardmaster.sql.grammar.SqlParser.ShowVariablesContext;
+import io.yardmaster.statement.security.AccountDirectory;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.Session;
+import io.yardmaster.statement.session.SessionRegistry;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.SystemVariables;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The SHOW statements about sessions, accounts and the server's fixed properties. */
+public final class ServerListings {
+  private static final int SHORT_STATEMENT_LENGTH = 100;
+
+  private final StatementContext context;
+  private final SessionRegistry sessions;
+
+  public ServerListings(StatementContext context, SessionRegistry sessions) {
+    this.context = context;
+    this.sessions = sessions;
+  }
+
+  public VirtualTable createListing(ServerListingContext syntax, boolean full) {
+    return switch (syntax) {
+      case ShowVariablesContext show ->
+          listValues(
+              (show.variableScope() != null && show.variableScope().global != null
+                      ? context.getGlobalVariables()
+                      : context.getVariables())
+                  .listSystemValues());
+      case ShowProcessListContext _ ->
+          listProcesses(full ? Integer.MAX_VALUE : SHORT_STATEMENT_LENGTH);
+      case ShowGrantsContext show -> listGrants(show);
+      case ShowRolesContext _ -> listRoles();
+      default -> listConstants((ShowConstantsContext) syntax);
+    };
+  }
+
+  static VirtualTable listEngines() {
+    return Listing.ofConstants(
+        "Engine Support Comment Transactions XA Savepoints",
+        List.of("OLAP", "DEFAULT", "Replicated tablets on storage nodes", "NO", "NO", "NO"));
+  }
+
+  static VirtualTable listCollations(String columnNames) {
+    return Listing.ofConstants(
+        columnNames,
+        List.of(SystemVariables.COLLATION, SystemVariables.CHARACTER_SET, "46", "Yes", "Yes", "1"));
+  }
+
+  static VirtualTable listCharacterSets(
+      String nameColumn, String descriptionColumn, String collationColumn, String lengthColumn) {
+    return new Listing<String>()
+        .addText(nameColumn, name -> name)
+        .addText(descriptionColumn, _ -> "UTF-8 Unicode")
+        .addText(collationColumn, _ -> SystemVariables.COLLATION)
+        .addInteger(lengthColumn, _ -> 4)
+        .build(() -> Stream.of(SystemVariables.CHARACTER_SET));
+  }
+
+  private VirtualTable listConstants(ShowConstantsContext show) {
+    return switch (decodeKeyword(requireNonNullElse(show.routine, show.subject))) {
+      case "status" ->
+          listValues(
+              ImmutableMap.of(
+                  "Threads_connected",
+                  sessions.listSessions().size(),
+                  "Uptime",
+                  Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()).toSeconds()));
+      case "engines" -> listEngines();
+      case "charset", "set" ->
+          listCharacterSets("Charset", "Description", "Default collation", "Maxlen");
+      case "collation" -> listCollations("Collation Charset Id Default Compiled Sortlen");
+      case "privileges" ->
+          new Listing<Privilege>()
+              .addText("Privilege", Privilege::name)
+              .addText(
+                  "Context",
+                  privilege -> privilege.isGlobalOnly() ? "Server Admin" : "Databases,Tables")
+              .addText("Comment", _ -> "")
+              .build(() -> Stream.of(Privilege.values()));
+      case "catalogs" ->
+          Listing.ofConstants(
+              "CatalogId CatalogName Type IsCurrent",
+              List.of("0", TableName.CATALOG, "internal", "Yes"));
+      case "warnings", "errors" -> Listing.ofConstants("Level Code Message");
+      case "plugins" -> Listing.ofConstants("Name Status Type Library License");
+      case "triggers" -> Listing.ofConstants("Trigger Event Table Statement Timing");
+      default -> Listing.ofConstants("Db Name Type Definer Comment"); // Routines and events.
+    };
+  }
+
+  private static VirtualTable listValues(Map<String, ?> values) {
+    return new Listing<String>()
+        .addText("Variable_name", name -> name)
+        .addText("Value", values::get)
+        .build(values.keySet()::stream);
+  }
+
+  private VirtualTable listProcesses(int maxTextLength) {
+    boolean seesAll =
+        context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV);
+    record Row(Session session, Optional<String> text) {}
+    return new Listing<Row>()
+        .addInteger("Id", row -> row.session().getConnectionId())
+        .addText("User", row -> row.session().getIdentity().user())
+        .addText("Host", row -> row.session().getIdentity().host())
+        .addText("Db", row -> row.session().getDatabase())
+        .addText("Command", row -> row.text().isPresent() ? "Query" : "Sleep")
+        .addInteger("Time", row -> row.session().getTimeInState().toSeconds())
+        .addText("State", row -> row.text().isPresent() ? "executing" : "")
+        .addText(
+            "Info",
+            row -> row.text().map(text -> Ascii.truncate(text, maxTextLength, "...")).orElse(null))
+        .build(
+            () ->
+                sessions.listSessions().stream()
+                    .filter(
+                        session ->
+                            seesAll
+                                || session
+                                    .getIdentity()
+                                    .user()
+                                    .equals(context.getIdentity().user()))
+                    .map(session -> new Row(session, session.findRunningText())));
+  }
+
+  private VirtualTable listGrants(ShowGrantsContext show) {
+    String userName =
+        show.account() == null
+            ? context.getIdentity().user()
+            : Clauses.decodeNameOrString(show.account().user);
+    if (show.all != null || !userName.equals(context.getIdentity().user())) {
+      context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    }
+    AccountDirectory accounts = AccountDirectory.of(context.getImage());
+    Collection<Account> users =
+        show.all == null ? List.of(accounts.getUser(userName)) : accounts.listUsers();
+    Listing<Account> listing =
+        new Listing<Account>()
+            .addText("UserIdentity", user -> new Identity(user.getName(), user.getHost()))
+            .addText("Password", user -> user.getCredentialsCount() > 0 ? "Yes" : "No")
+            .addText("Roles", user -> String.join(",", user.getRoleNamesList()));
+    return addGrantColumns(listing, user -> accounts.getEffectiveGrants(user.getName()))
+        .build(users::stream);
+  }
+
+  private VirtualTable listRoles() {
+    context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
+    AccountDirectory accounts = AccountDirectory.of(context.getImage());
+    Listing<Account> listing =
+        new Listing<Account>()
+            .addText("Name", Account::getName)
+            .addText(
+                "Users",
+                role ->
+                    accounts.listUsers().stream()
+                        .filter(user -> user.getRoleNamesList().contains(role.getName()))
+                        .map(Account::getName)
+                        .collect(joining(",")));
+    return addGrantColumns(listing, Account::getGrantsList).build(accounts.listRoles()::stream);
+  }
+
+  private static Listing<Account> addGrantColumns(
+      Listing<Account> listing, Function<Account, List<Grant>> grants) {
+    return listing
+        .addText(
+            "GlobalPrivs",
+            account -> formatGrants(grants.apply(account), grant -> grant.getDatabase().isEmpty()))
+        .addText(
+            "DatabasePrivs",
+            account ->
+                formatGrants(
+                    grants.apply(account),
+                    grant -> !grant.getDatabase().isEmpty() && grant.getTable().isEmpty()))
+        .addText(
+            "TablePrivs",
+            account -> formatGrants(grants.apply(account), grant -> !grant.getTable().isEmpty()));
+  }
+
+  private static @Nullable String formatGrants(List<Grant> grants, Predicate<Grant> filter) {
+    Map<String, String> privilegesByScope =
+        grants.stream()
+            .filter(filter)
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    grant -> Identity.formatScope(grant.getDatabase(), grant.getTable()),
+                    TreeMap::new,
+                    Collectors.mapping(Grant::getPrivilege, joining(","))));
+    return Strings.emptyToNull(Joiner.on("; ").withKeyValueSeparator(": ").join(privilegesByScope));
+  }
+}

@@ -1,0 +1,162 @@
+package io.yardmaster.statement.read;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.planner.QueryPlanner;
+import io.yardmaster.planner.context.CatalogRelation;
+import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.SyntaxTreeBuilder;
+import io.yardmaster.sql.grammar.SqlParser.ExplainStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.QueryContext;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.statement.listing.Listing;
+import io.yardmaster.statement.listing.VisibleCatalog;
+import io.yardmaster.statement.session.ResultSink;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.session.SystemVariables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and runs queries on behalf of statements. Thread-safe. */
+public final class QueryRunner {
+  private final SqlTextParser parser;
+  private final QueryPlanner planner;
+  private final QueryExecutor executor;
+
+  public QueryRunner(SqlTextParser parser, QueryPlanner planner, QueryExecutor executor) {
+    this.parser = parser;
+    this.planner = planner;
+    this.executor = executor;
+  }
+
+  /** Plans the statement's own text, which is a query. A hit in the plan cache skips the parser. */
+  public QueryPlan planStatement(StatementContext context) {
+    long selectLimit = context.getVariables().getInteger(SystemVariables.SQL_SELECT_LIMIT);
+    if (selectLimit != Long.MAX_VALUE) {
+      Query query = parser.parseQuery(context.getText());
+      if (query.limit() == null) {
+        return planQuery(
+            context,
+            new Query(
+                query.namedQueries(),
+                query.body(),
+                query.orderBy(),
+                null,
+                new SqlExpression.Constant(selectLimit)));
+      }
+    }
+    return planner.planQuery(
+        context.getText(), context.getParameters(), createPlanningContext(context, null));
+  }
+
+  public QueryPlan planQuery(StatementContext context, Query query) {
+    return planner.planQuery(query, context.getParameters(), createPlanningContext(context, null));
+  }
+
+  /** Plans a query that is part of the statement. */
+  public QueryPlan planQuery(StatementContext context, QueryContext query) {
+    return planQuery(context, new SyntaxTreeBuilder(context.getText()).buildQuery(query));
+  }
+
+  /**
+   * Plans {@code SELECT * FROM relation clauses}. The caller has checked access to the relation.
+   */
+  public QueryPlan planSelectAll(
+      StatementContext context, CatalogRelation relation, String clauses) {
+    SqlText text =
+        SqlText.tokenize("SELECT * FROM " + SessionPlanningContext.ANONYMOUS_NAME + " " + clauses);
+    return planner.planQuery(
+        parser.parseQuery(text), context.getParameters(), createPlanningContext(context, relation));
+  }
+
+  public Expr.Constant evaluateConstant(StatementContext context, SqlExpression expression) {
+    return planner.evaluateConstant(
+        expression, context.getParameters(), createPlanningContext(context, null));
+  }
+
+  public Expr compilePredicate(
+      StatementContext context, SqlExpression predicate, List<NamedColumn> columns) {
+    return planner.compilePredicate(
+        predicate, columns, context.getParameters(), createPlanningContext(context, null));
+  }
+
+  /** Starts {@code plan} under the statement's snapshot, deadline and cancellation. */
+  public QueryResult openResult(StatementContext context, QueryPlan plan) {
+    return openResult(
+        context, plan, context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE));
+  }
+
+  private QueryResult openResult(
+      StatementContext context, QueryPlan plan, boolean usesResultCache) {
+    QueryOptions options =
+        new QueryOptions(context.getIdentity().user(), context.getRemainingTime(), usesResultCache);
+    QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
+    context.runOnCancellation(result::cancel);
+    return result;
+  }
+
+  public StatementResult sendResult(StatementContext context, QueryPlan plan, ResultSink sink) {
+    try (QueryResult result = openResult(context, plan)) {
+      Batch batch = result.nextBatch(); // First, so that most failures precede the column header.
+      sink.acceptColumns(plan.columns());
+      long rowCount = 0;
+      for (; batch != null; batch = result.nextBatch()) {
+        sink.acceptRows(batch);
+        rowCount += batch.getRowCount();
+      }
+      return new StatementResult(rowCount, "");
+    }
+  }
+
+  /** Sends all rows of {@code table} without planning. */
+  public static StatementResult sendTable(VirtualTable table, ResultSink sink) {
+    BatchBuilder rows = new BatchBuilder(table.columns().stream().map(NamedColumn::type).toList());
+    table.rows().get().forEach(row -> rows.appendValues(row.toArray()));
+    sink.acceptColumns(
+        table.columns().stream()
+            .map(column -> new ResultColumn(column.name(), column.type(), null))
+            .toList());
+    sink.acceptRows(rows.build());
+    return new StatementResult(rows.getRowCount(), "");
+  }
+
+  VirtualTable explainQuery(ExplainStatementContext statement, StatementContext context) {
+    QueryPlan plan = planQuery(context, statement.query());
+    List<String> lines =
+        statement.analyze == null
+            ? executor.explain(plan.root(), context.getImageWithoutBarrier())
+            : analyzePlan(context, plan);
+    return new Listing<String>().addText("Explain String", line -> line).build(lines::stream);
+  }
+
+  VisibleCatalog createCatalog(StatementContext context) {
+    return new VisibleCatalog(
+        context, view -> planSelectAll(context, new CatalogRelation.View(view), "").columns());
+  }
+
+  private List<String> analyzePlan(StatementContext context, QueryPlan plan) {
+    try (QueryResult result = openResult(context, plan, /* usesResultCache= */ false)) {
+      while (result.nextBatch() != null) {
+        // Only the statistics are needed.
+      }
+      return result.describeExecution();
+    }
+  }
+
+  private PlanningContext createPlanningContext(
+      StatementContext context, @Nullable CatalogRelation anonymousRelation) {
+    return new SessionPlanningContext(context, createCatalog(context), anonymousRelation);
+  }
+}

@@ -1,0 +1,124 @@
+package io.yardmaster.statement.session;
+
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.security.StatementRedactor;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one connection. Its own thread changes it; any thread may list or kill it. */
+public final class Session {
+  /** What the client believes about transactions. In fact every statement commits by itself. */
+  enum TransactionMode {
+    NONE,
+    /** After BEGIN. Writes are refused, since they could not be atomic together. */
+    EXPLICIT,
+    /** After a write without autocommit. ROLLBACK fails, since it cannot undo that write. */
+    WRITTEN
+  }
+
+  private final int connectionId;
+  private final Identity identity;
+  private final SessionVariables globalVariables;
+  private final Runnable disconnectAction;
+  private volatile @Nullable String database;
+  private volatile @Nullable StatementContext runningStatement;
+  private volatile long lastActivityNanos = System.nanoTime();
+  private volatile boolean closed;
+  private SessionVariables variables;
+  private TransactionMode transactionMode = TransactionMode.NONE;
+
+  /** {@code disconnectAction} closes the client's connection, from any thread. */
+  public Session(
+      int connectionId,
+      Identity identity,
+      SessionVariables globalVariables,
+      Runnable disconnectAction) {
+    this.connectionId = connectionId;
+    this.identity = identity;
+    this.globalVariables = globalVariables;
+    this.variables = globalVariables;
+    this.disconnectAction = disconnectAction;
+  }
+
+  public int getConnectionId() {
+    return connectionId;
+  }
+
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  public @Nullable String getDatabase() {
+    return database;
+  }
+
+  public SessionVariables getVariables() {
+    return variables;
+  }
+
+  /** Returns the text of the running statement, without passwords. */
+  public Optional<String> findRunningText() {
+    return Optional.ofNullable(runningStatement)
+        .map(statement -> StatementRedactor.redactText(statement.getText().sql()));
+  }
+
+  /** Returns the time since the last statement began or ended. */
+  public Duration getTimeInState() {
+    return Duration.ofNanos(System.nanoTime() - lastActivityNanos);
+  }
+
+  /** Starts a statement, which lasts until the context is closed. */
+  public StatementContext beginStatement(StatementRequest request, ClusterContext cluster) {
+    StatementContext statement = new StatementContext(this, request, cluster);
+    lastActivityNanos = System.nanoTime();
+    runningStatement = statement;
+    if (closed) {
+      statement.cancelStatement();
+    }
+    return statement;
+  }
+
+  void endStatement() {
+    runningStatement = null;
+    lastActivityNanos = System.nanoTime();
+  }
+
+  void cancelStatement() {
+    StatementContext statement = runningStatement;
+    if (statement != null) {
+      statement.cancelStatement();
+    }
+  }
+
+  void disconnectClient() {
+    disconnectAction.run();
+  }
+
+  /** Cancels the running statement and any that the client has already sent. */
+  void markClosed() {
+    closed = true;
+    cancelStatement();
+  }
+
+  SessionVariables getGlobalVariables() {
+    return globalVariables;
+  }
+
+  void setVariables(SessionVariables newVariables) {
+    variables = newVariables;
+  }
+
+  void setDatabase(String newDatabase) {
+    database = newDatabase;
+  }
+
+  TransactionMode getTransactionMode() {
+    return transactionMode;
+  }
+
+  void setTransactionMode(TransactionMode mode) {
+    transactionMode = mode;
+  }
+}

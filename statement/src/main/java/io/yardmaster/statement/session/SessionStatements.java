@@ -1,0 +1,219 @@
+package io.yardmaster.statement.session;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeInt;
+import static io.yardmaster.sql.Syntax.decodeKeyword;
+import static io.yardmaster.statement.support.Errors.createError;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.TextCodec;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.SyntaxTreeBuilder;
+import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.sql.grammar.SqlParser.AssignCharacterSetContext;
+import io.yardmaster.sql.grammar.SqlParser.AssignSystemVariableContext;
+import io.yardmaster.sql.grammar.SqlParser.AssignUserVariableContext;
+import io.yardmaster.sql.grammar.SqlParser.BeginTransactionContext;
+import io.yardmaster.sql.grammar.SqlParser.EndTransactionContext;
+import io.yardmaster.sql.grammar.SqlParser.KillContext;
+import io.yardmaster.sql.grammar.SqlParser.SessionStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.SetTransactionContext;
+import io.yardmaster.sql.grammar.SqlParser.SetVariablesContext;
+import io.yardmaster.sql.grammar.SqlParser.TransactionModeContext;
+import io.yardmaster.sql.grammar.SqlParser.UseDatabaseContext;
+import io.yardmaster.sql.grammar.SqlParser.VariableAssignmentContext;
+import io.yardmaster.sql.grammar.SqlParser.VariableScopeContext;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.statement.proto.KillRequest;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.Session.TransactionMode;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** USE, SET, KILL and the transaction statements. */
+public final class SessionStatements {
+  private static final Pattern SET_VAR_HINT =
+      Pattern.compile("(?is)\\s*+SELECT\\s*+/\\*\\+[^*]{0,1000}?\\bSET_VAR\\s*+\\(([^)]*+)\\)");
+
+  /** Evaluates the right side of an assignment. */
+  public interface ConstantEvaluator {
+    Expr.Constant evaluateConstant(StatementContext context, SqlExpression expression);
+  }
+
+  private final SessionRegistry registry;
+  private final SqlTextParser parser;
+  private final ConstantEvaluator evaluator;
+
+  public SessionStatements(
+      SessionRegistry registry, SqlTextParser parser, ConstantEvaluator evaluator) {
+    this.registry = registry;
+    this.parser = parser;
+    this.evaluator = evaluator;
+  }
+
+  public void executeStatement(SessionStatementContext statement, StatementContext context) {
+    Session session = context.getSession();
+    switch (statement) {
+      case UseDatabaseContext use -> {
+        String database = TableName.decodeDatabaseName(use.qualifiedName());
+        context.checkDatabaseAccess(database);
+        session.setDatabase(database);
+      }
+      case SetVariablesContext set -> assignVariables(set, context.getText(), context);
+      case SetTransactionContext set ->
+          set.transactionMode()
+              .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
+      case BeginTransactionContext _ -> session.setTransactionMode(TransactionMode.EXPLICIT);
+      case EndTransactionContext end -> endTransaction(end.rollback != null, session);
+      case KillContext kill -> killSession(kill, context);
+      default -> throw createUnsupportedError(statement.start.getText());
+    }
+    session.setVariables(context.getVariables());
+  }
+
+  /** Applies a SET_VAR hint after the first SELECT, for this statement only. */
+  public void applyVariableHint(StatementContext context) {
+    Matcher hint = SET_VAR_HINT.matcher(context.getText().sql());
+    if (hint.lookingAt()) {
+      SqlText text = SqlText.tokenize("SET " + hint.group(1));
+      if (parser.parse(text, SqlParser::standaloneStatement).sessionStatement()
+          instanceof SetVariablesContext set) {
+        assignVariables(set, text, context);
+      }
+    }
+  }
+
+  private void assignVariables(
+      SetVariablesContext statement, SqlText text, StatementContext context) {
+    SyntaxTreeBuilder trees = new SyntaxTreeBuilder(text);
+    for (VariableAssignmentContext assignment : statement.variableAssignment()) {
+      SessionVariables variables = context.getVariables();
+      context.setVariables(
+          switch (assignment) {
+            case AssignCharacterSetContext names -> assignCharacterSet(names, variables);
+            case AssignUserVariableContext user ->
+                variables.withUserValue(
+                    decodeIdentifier(user.identifier()).toLowerCase(Locale.ROOT),
+                    evaluator
+                        .evaluateConstant(context, trees.buildExpression(user.expression()))
+                        .value());
+            default ->
+                assignSystemVariable((AssignSystemVariableContext) assignment, trees, context);
+          });
+    }
+  }
+
+  private static SessionVariables assignCharacterSet(
+      AssignCharacterSetContext assignment, SessionVariables variables) {
+    return variables
+        .withSystemValue(
+            SystemVariables.CHARACTER_SET_CLIENT,
+            assignment.name == null
+                ? SystemVariables.CHARACTER_SET
+                : Clauses.decodeNameOrString(assignment.name))
+        .withSystemValue(
+            SystemVariables.COLLATION_CONNECTION,
+            assignment.collation == null
+                ? SystemVariables.COLLATION
+                : Clauses.decodeNameOrString(assignment.collation));
+  }
+
+  private SessionVariables assignSystemVariable(
+      AssignSystemVariableContext assignment, SyntaxTreeBuilder trees, StatementContext context) {
+    String name =
+        Ascii.toLowerCase(
+            assignment.identifier() == null
+                ? assignment.start.getText()
+                : decodeIdentifier(assignment.identifier()));
+    refuseGlobalScope(isGlobal(assignment.variableScope()) || name.startsWith("@@global."));
+    SystemVariable variable =
+        SystemVariables.getByName(name.replaceFirst("^@@(session\\.|local\\.)?", ""));
+    String text;
+    if (assignment.keyword != null) {
+      String keyword = decodeKeyword(assignment.keyword);
+      text =
+          keyword.equals("default")
+              ? context.getGlobalVariables().getValue(variable).toString()
+              : keyword;
+    } else {
+      text = evaluateText(trees.buildExpression(assignment.expression()), context);
+    }
+    return context.getVariables().withSystemValue(variable, text);
+  }
+
+  /** A bare word such as OFF stands for itself, and NULL for the empty string. */
+  private String evaluateText(SqlExpression expression, StatementContext context) {
+    if (expression instanceof SqlExpression.ColumnName word) {
+      return String.join(".", word.parts());
+    }
+    Expr.Constant constant = evaluator.evaluateConstant(context, expression);
+    return constant.value() == null ? "" : TextCodec.format(constant.value(), constant.type());
+  }
+
+  private static void setTransactionMode(
+      @Nullable VariableScopeContext scope, TransactionModeContext mode, StatementContext context) {
+    refuseGlobalScope(isGlobal(scope));
+    if (mode.isolationLevel() != null) {
+      String level =
+          mode.isolationLevel().children.stream()
+              .map(word -> Ascii.toUpperCase(word.getText()))
+              .collect(joining("-"));
+      context.setVariables(
+          context.getVariables().withSystemValue(SystemVariables.ISOLATION, level));
+    } else if (scope != null) {
+      context.setVariables(
+          context
+              .getVariables()
+              .withSystemValue(SystemVariables.READ_ONLY, String.valueOf(mode.readOnly != null)));
+    } else if (mode.readOnly != null) {
+      context.getSession().setTransactionMode(TransactionMode.EXPLICIT); // Until the next COMMIT.
+    }
+  }
+
+  private static void endTransaction(boolean rollback, Session session) {
+    TransactionMode mode = session.getTransactionMode();
+    session.setTransactionMode(TransactionMode.NONE);
+    if (rollback && mode == TransactionMode.WRITTEN) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED,
+          "ROLLBACK of writes is not supported: each one committed when it returned, even with autocommit=0");
+    }
+  }
+
+  private void killSession(KillContext statement, StatementContext context) {
+    KillRequest.Builder request =
+        KillRequest.newBuilder()
+            .setConnectionId(decodeInt(statement.stop))
+            .setQueryOnly(statement.queryOnly != null);
+    if (!context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV)) {
+      request.setOwner(context.getIdentity().user());
+    }
+    if (!registry.killSession(request.build())) {
+      context.checkGlobalPrivilege(Privilege.ADMIN_PRIV);
+      throw createError(
+          ErrorCode.OBJECT_NOT_FOUND, "Unknown thread id: %d", request.getConnectionId());
+    }
+  }
+
+  private static boolean isGlobal(@Nullable VariableScopeContext scope) {
+    return scope != null && scope.global != null;
+  }
+
+  private static void refuseGlobalScope(boolean global) {
+    if (global) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED,
+          "SET GLOBAL is not supported; time_zone and query_timeout are settings in the configuration file");
+    }
+  }
+}

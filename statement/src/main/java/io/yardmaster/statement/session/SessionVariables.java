@@ -1,0 +1,95 @@
+package io.yardmaster.statement.session;
+
+import com.google.common.collect.Maps;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.sql.SqlLimits;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/** The values of a session's system and user variables. Immutable, so a failed SET changes none. */
+public final class SessionVariables {
+  static final int MAX_USER_VARIABLE_BYTES = 64 << 10;
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final PMap<String, Object> systemValues;
+  private final PMap<String, Object> userValues;
+  private final ZoneId timeZone;
+
+  private SessionVariables(PMap<String, Object> systemValues, PMap<String, Object> userValues) {
+    this.systemValues = systemValues;
+    this.userValues = userValues;
+    this.timeZone = ZoneId.of((String) getValue(SystemVariables.TIME_ZONE));
+  }
+
+  /** Returns the global values, with which every session starts. */
+  public static SessionVariables fromSettings(Settings settings) {
+    return new SessionVariables(HashTreePMap.empty(), HashTreePMap.empty())
+        .withSystemValue(
+            SystemVariables.TIME_ZONE, settings.get(StatementSettings.TIME_ZONE).getId())
+        .withSystemValue(
+            SystemVariables.QUERY_TIMEOUT,
+            Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds()));
+  }
+
+  public ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  public long getInteger(SystemVariable variable) {
+    return (Long) getValue(variable);
+  }
+
+  public boolean isEnabled(SystemVariable flag) {
+    return getInteger(flag) != 0;
+  }
+
+  public Duration getSeconds(SystemVariable variable) {
+    return Duration.ofSeconds(getInteger(variable));
+  }
+
+  /** Returns the system variables in name order. */
+  public Map<String, Object> listSystemValues() {
+    return Maps.transformValues(SystemVariables.BY_NAME, this::getValue);
+  }
+
+  Object getValue(SystemVariable variable) {
+    return systemValues.getOrDefault(variable.name(), variable.defaultValue());
+  }
+
+  @Nullable Object getUserValue(String name) {
+    return userValues.get(name);
+  }
+
+  SessionVariables withSystemValue(SystemVariable variable, String text) {
+    try {
+      return new SessionVariables(
+          systemValues.plus(variable.name(), variable.parser().parseValue(text)), userValues);
+    } catch (IllegalArgumentException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot set %s to '%.200s': %s".formatted(variable.name(), text, e.getMessage()),
+          e);
+    }
+  }
+
+  SessionVariables withUserValue(String name, @Nullable Object value) {
+    PMap<String, Object> newValues =
+        value == null ? userValues.minus(name) : userValues.plus(name, value);
+    long byteCount =
+        newValues.entrySet().stream()
+            .mapToLong(
+                entry ->
+                    ENTRY_OVERHEAD_BYTES
+                        + entry.getKey().length()
+                        + entry.getValue().toString().length())
+            .sum();
+    SqlLimits.checkLimit("the size of the user variables", byteCount, MAX_USER_VARIABLE_BYTES);
+    return new SessionVariables(systemValues, newValues);
+  }
+}

@@ -1,0 +1,11 @@
+package io.yardmaster.statement.session;
+
+/**
+ * The outcome of a successful statement.
+ *
+ * @param rowCount the rows that it returned or wrote
+ * @param info for a write, its label and transaction in Doris's format
+ */
+public record StatementResult(long rowCount, String info) {
+  public static final StatementResult EMPTY = new StatementResult(0, "");
+}

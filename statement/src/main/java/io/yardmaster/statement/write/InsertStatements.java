@@ -1,0 +1,181 @@
+package io.yardmaster.statement.write;
+
+import static io.yardmaster.sql.Syntax.decodeIdentifiers;
+import static io.yardmaster.sql.Syntax.getSourceText;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static io.yardmaster.statement.support.Errors.createError;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.TextCodec;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.sql.SyntaxTreeBuilder;
+import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
+import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.InsertValueContext;
+import io.yardmaster.statement.definition.ColumnTypes;
+import io.yardmaster.statement.definition.TableDecoder;
+import io.yardmaster.statement.read.QueryRunner;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.session.SystemVariables;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import io.yardmaster.statement.support.Tables;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** INSERT and CREATE TABLE AS SELECT. */
+public final class InsertStatements {
+  /** Keeps a batch small even if each expression yields a string of 1 MiB. */
+  private static final long MAX_VALUES_BATCH_BYTES = 1 << 20;
+
+  private final StatementContext context;
+  private final QueryRunner queries;
+  private final LoadService loads;
+
+  public InsertStatements(StatementContext context, QueryRunner queries, LoadService loads) {
+    this.context = context;
+    this.queries = queries;
+    this.loads = loads;
+  }
+
+  public StatementResult insertRows(InsertStatementContext statement) {
+    LoadRequest request = createRequest(statement);
+    if (statement.query() != null) {
+      return loadQueryResult(request, queries.planQuery(context, statement.query()));
+    }
+    Iterator<InsertRowContext> rows = statement.insertRow().iterator();
+    return SqlLoads.loadRows(
+        loads,
+        request,
+        () -> rows.hasNext() ? evaluateRows(rows, request.columns()) : null,
+        context);
+  }
+
+  /** The table is visible, and empty, while it is being loaded. It is dropped if the load fails. */
+  public StatementResult createTableAsSelect(CreateTableStatementContext statement) {
+    TableName name = context.resolveTableName(statement.name);
+    context.checkPrivilege(Privilege.CREATE_PRIV, name);
+    context.checkPrivilege(Privilege.LOAD_PRIV, name);
+    QueryPlan plan = queries.planQuery(context, statement.query());
+    Command.CreateTable command =
+        statement.tableDefinition().tableElement().isEmpty()
+            ? TableDecoder.decodeTable(
+                name,
+                statement.tableDefinition(),
+                Lists.transform(plan.columns(), ColumnTypes::describeResult))
+            : TableDecoder.decodeTable(name, statement.tableDefinition());
+    if (statement.ifNotExists() != null
+        && context.getImage().catalog().findTable(name.database(), name.table()).isPresent()) {
+      return StatementResult.EMPTY;
+    }
+    long tableId =
+        context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
+    try {
+      Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
+      return loadQueryResult(SqlLoads.createRequest(table, context).build(), plan);
+    } catch (YardmasterException e) {
+      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        // Into the recycle bin, in case another client has already loaded rows.
+        context.executeCommand(
+            Command.newBuilder().setDropTable(Command.DropTable.newBuilder().setTableId(tableId)));
+      }
+      throw e;
+    }
+  }
+
+  private LoadRequest createRequest(InsertStatementContext statement) {
+    Table table =
+        context.getTable(Privilege.LOAD_PRIV, context.resolveTableName(statement.qualifiedName()));
+    TableDefinition definition = table.definition();
+    LoadRequest.Builder request =
+        SqlLoads.createRequest(table, context)
+            .setPartitionNames(Clauses.decodePartitionNames(statement.partitionSelection()));
+    if (statement.label != null) {
+      request.setLabel(Clauses.decodeNameOrString(statement.label));
+    }
+    if (statement.columns != null) {
+      request
+          .setColumns(
+              decodeIdentifiers(statement.columns).stream()
+                  .map(name -> definition.getColumns(Tables.getColumnIndex(definition, name)))
+                  .toList())
+          .setPartial(
+              definition.getKeyModel() == KeyModel.UNIQUE
+                  && context.getVariables().isEnabled(SystemVariables.PARTIAL_UPDATE));
+    }
+    return request.build();
+  }
+
+  private StatementResult loadQueryResult(LoadRequest request, QueryPlan plan) {
+    checkValid(
+        plan.columns().size() == request.columns().size(),
+        "The query has %d columns, expected %d",
+        plan.columns().size(),
+        request.columns().size());
+    try (QueryResult result = queries.openResult(context, plan)) {
+      return SqlLoads.loadRows(loads, request, result::nextBatch, context);
+    }
+  }
+
+  /**
+   * Values become text, so that the load converts and checks them exactly as it does CSV fields.
+   */
+  private Batch evaluateRows(Iterator<InsertRowContext> rows, List<ColumnDefinition> columns) {
+    BatchBuilder batch = new BatchBuilder(Collections.nCopies(columns.size(), Types.STRING));
+    while (rows.hasNext() && batch.getRetainedBytes() < MAX_VALUES_BATCH_BYTES) {
+      InsertRowContext row = rows.next();
+      List<InsertValueContext> values = row.insertValue();
+      if (values.size() != columns.size()) {
+        throw createError(
+            ErrorCode.INVALID_ARGUMENT,
+            "Row %.100s has %d values, expected %d",
+            getSourceText(row),
+            values.size(),
+            columns.size());
+      }
+      for (int index = 0; index < values.size(); index++) {
+        batch.getColumn(index).appendObject(evaluateValue(values.get(index), columns.get(index)));
+      }
+      batch.finishRows(1);
+    }
+    return batch.build();
+  }
+
+  private @Nullable String evaluateValue(InsertValueContext value, ColumnDefinition column) {
+    DataType type = column.getColumn().getType();
+    if (value.constantValue() != null) {
+      return Clauses.decodeConstant(value.constantValue());
+    }
+    Expr.Constant constant =
+        value.expression() == null
+            ? new Expr.Constant(
+                type,
+                RowConverter.getDefault(
+                    column, context.getStartTime(), context.getVariables().getTimeZone()))
+            : queries.evaluateConstant(
+                context,
+                new SyntaxTreeBuilder(context.getText()).buildExpression(value.expression()));
+    return constant.value() == null ? null : TextCodec.format(constant.value(), constant.type());
+  }
+}

@@ -1,0 +1,71 @@
+package io.yardmaster.statement.write;
+
+import static io.yardmaster.statement.support.Errors.createError;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that every statement which writes rows shares. */
+final class SqlLoads {
+  private SqlLoads() {}
+
+  static LoadRequest.Builder createRequest(Table table, StatementContext context) {
+    return LoadRequest.builder(table, context.getIdentity().user())
+        .setTimeZone(context.getVariables().getTimeZone())
+        .setTimeout(context.getRemainingTime());
+  }
+
+  /** Loads batches until {@code source} returns null. A failure before the commit aborts all. */
+  static StatementResult loadRows(
+      LoadService loads,
+      LoadRequest request,
+      Supplier<@Nullable Batch> source,
+      StatementContext context) {
+    try (Load load = loads.beginLoad(request)) {
+      long rowCount = 0;
+      for (Batch batch = source.get(); batch != null; batch = source.get()) {
+        load.appendRows(batch);
+        rowCount += batch.getRowCount();
+      }
+      return awaitCommit(load.commit(), request, rowCount, context);
+    }
+  }
+
+  /** Ignores cancellation, because the client must learn the true outcome. */
+  static StatementResult awaitCommit(
+      CompletableFuture<LoadResult> commit,
+      LoadRequest request,
+      long rowCount,
+      StatementContext context) {
+    LoadResult result = Futures.await(commit);
+    if (result.duplicate()) {
+      throw createError(
+          ErrorCode.LABEL_EXISTS,
+          "Label [%s] has already been used, relate to txn [%d], status [%s]",
+          request.label(),
+          result.txnId(),
+          result.state());
+    }
+    context.markRowsCommitted();
+    return new StatementResult(
+        rowCount,
+        "{'label':'"
+            + request.label()
+            + "', 'status':'"
+            + result.state()
+            + "', 'txnId':'"
+            + result.txnId()
+            + "'}");
+  }
+}

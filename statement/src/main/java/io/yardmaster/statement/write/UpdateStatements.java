@@ -1,0 +1,276 @@
+package io.yardmaster.statement.write;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.sql.Syntax.decodeIdentifier;
+import static io.yardmaster.sql.Syntax.decodeName;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static io.yardmaster.statement.support.Errors.createError;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.protocol.DeletePredicate;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.PartitionVersion;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.sql.SyntaxTreeBuilder;
+import io.yardmaster.sql.grammar.SqlParser.ColumnAssignmentContext;
+import io.yardmaster.sql.grammar.SqlParser.DeleteStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.IdentifierContext;
+import io.yardmaster.sql.grammar.SqlParser.UpdateStatementContext;
+import io.yardmaster.sql.tree.Query;
+import io.yardmaster.sql.tree.QueryBody;
+import io.yardmaster.sql.tree.SelectItem;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.sql.tree.TableReference;
+import io.yardmaster.statement.read.QueryRunner;
+import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.support.Clauses;
+import io.yardmaster.statement.support.TableName;
+import io.yardmaster.statement.support.Tables;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * UPDATE and DELETE. One that has to read rows first commits only if no other transaction has
+ * committed to the table since its snapshot (S4), and otherwise starts again. So no update is lost.
+ */
+public final class UpdateStatements {
+  private static final int MAX_ATTEMPTS = 100;
+
+  /** How long the master holds other commits back. A slower attempt would only conflict again. */
+  private static final Duration COMMIT_HOLD_TIME = Duration.ofSeconds(2);
+
+  /** Sets {@code assignments} in the rows of {@code source} that satisfy {@code condition}. */
+  private record Rewrite(
+      TableName name,
+      TableReference.NamedTable source,
+      Map<String, SqlExpression> assignments,
+      @Nullable SqlExpression condition) {}
+
+  private final StatementContext context;
+  private final QueryRunner queries;
+  private final LoadService loads;
+  private final SyntaxTreeBuilder trees;
+
+  public UpdateStatements(StatementContext context, QueryRunner queries, LoadService loads) {
+    this.context = context;
+    this.queries = queries;
+    this.loads = loads;
+    this.trees = new SyntaxTreeBuilder(context.getText());
+  }
+
+  public StatementResult updateRows(UpdateStatementContext statement) {
+    TableName name = context.resolveTableName(statement.qualifiedName());
+    Map<String, SqlExpression> assignments = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (ColumnAssignmentContext assignment : statement.columnAssignment()) {
+      String column = decodeName(assignment.qualifiedName()).getLast();
+      checkValid(
+          assignments.put(column, trees.buildExpression(assignment.expression())) == null,
+          "Column '%s' is assigned twice",
+          column);
+    }
+    SqlExpression condition =
+        statement.where == null ? null : trees.buildExpression(statement.where);
+    return rewriteRows(
+        new Rewrite(name, createSource(name, List.of(), statement.alias), assignments, condition));
+  }
+
+  /** A delete predicate reads nothing, so it reports 0 affected rows, as in Doris. */
+  public StatementResult deleteRows(DeleteStatementContext statement) {
+    TableName name = context.resolveTableName(statement.qualifiedName());
+    Table table = context.getTable(Privilege.LOAD_PRIV, name);
+    checkValid(
+        statement.where != null,
+        "DELETE needs a WHERE clause; use TRUNCATE TABLE to remove all rows");
+    SqlExpression condition = trees.buildExpression(statement.where);
+    List<String> partitionNames = Clauses.decodePartitionNames(statement.partitionSelection());
+    TableDefinition definition = table.definition();
+
+    Optional<Expr> compiled = compileCondition(condition, definition);
+    if (compiled.orElse(null) instanceof Expr.Constant constant
+        && !Objects.equals(constant.value(), true)) {
+      return StatementResult.EMPTY;
+    }
+    Optional<DeletePredicate> predicate =
+        compiled.flatMap(
+            expression ->
+                DeletePredicates.convertPredicate(
+                    expression,
+                    definition.getKeyModel() == KeyModel.DUPLICATE
+                        ? definition.getColumnsList()
+                        : Tables.getKeyColumns(definition)));
+    if (predicate.isPresent()) {
+      LoadRequest request = SqlLoads.createRequest(table, context).build();
+      List<Long> partitionIds =
+          Tables.getPartitions(context.getImage(), table, partitionNames).stream()
+              .filter(Partition::created)
+              .map(Partition::id)
+              .toList();
+      return SqlLoads.awaitCommit(
+          loads.deleteRows(request, partitionIds, predicate.get()), request, 0, context);
+    }
+    if (definition.getKeyModel() != KeyModel.UNIQUE) {
+      throw createError(
+          ErrorCode.NOT_SUPPORTED,
+          "DELETE on a table with %s KEY supports only %s compared with constants (=, !=, <, <=, >, >=, [NOT] IN, IS [NOT] NULL), joined by AND",
+          definition.getKeyModel(),
+          definition.getKeyModel() == KeyModel.AGGREGATE ? "key columns" : "columns");
+    }
+    String marker =
+        definition.getColumns(table.getColumnIndex(definition.getDeleteMarkerColumnId())).getName();
+    return rewriteRows(
+        new Rewrite(
+            name,
+            createSource(name, partitionNames, statement.alias),
+            Map.of(marker, new SqlExpression.Constant(true)),
+            condition));
+  }
+
+  private Optional<Expr> compileCondition(SqlExpression condition, TableDefinition table) {
+    List<NamedColumn> columns =
+        Lists.transform(
+            table.getColumnsList(),
+            column -> new NamedColumn(column.getName(), column.getColumn().getType()));
+    try {
+      return Optional.of(queries.compilePredicate(context, condition, columns));
+    } catch (YardmasterException e) {
+      if (table.getKeyModel() == KeyModel.UNIQUE) {
+        return Optional.empty(); // A subquery needs the planner, which reports any real error.
+      }
+      throw e;
+    }
+  }
+
+  private StatementResult rewriteRows(Rewrite rewrite) {
+    for (int attempt = 1; ; attempt++) {
+      Table table = context.getTable(Privilege.LOAD_PRIV, rewrite.name());
+      Duration holdEnd = context.getElapsedTime().plus(COMMIT_HOLD_TIME);
+      try {
+        return attemptRewrite(rewrite, table);
+      } catch (YardmasterException e) {
+        boolean outlastedHold = attempt > 1 && context.getElapsedTime().compareTo(holdEnd) > 0;
+        if (e.getCode() != ErrorCode.CONFLICT || outlastedHold || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      }
+      context.awaitResult(
+          context
+              .getCluster()
+              .master()
+              .administer(AdminRequest.newBuilder().setHoldCommitsTableId(table.id()).build()));
+      context.discardImage();
+    }
+  }
+
+  /** Writes the keys and the assigned columns as a partial update (R6). */
+  private StatementResult attemptRewrite(Rewrite rewrite, Table table) {
+    TableDefinition definition = table.definition();
+    if (definition.getKeyModel() != KeyModel.UNIQUE) {
+      throw createUnsupportedError(
+          "UPDATE of a table with %s KEY".formatted(definition.getKeyModel()));
+    }
+    Map<ColumnDefinition, SqlExpression> values = new LinkedHashMap<>();
+    Tables.getKeyColumns(definition)
+        .forEach(key -> values.put(key, new SqlExpression.ColumnName(List.of(key.getName()))));
+    rewrite
+        .assignments()
+        .forEach(
+            (name, value) ->
+                checkValid(
+                    values.put(
+                            definition.getColumns(Tables.getColumnIndex(definition, name)), value)
+                        == null,
+                    "Cannot update key column '%s'",
+                    name));
+
+    List<SelectItem> items =
+        Stream.concat(values.values().stream(), Stream.of(createSequenceCheck(definition, values)))
+            .<SelectItem>map(value -> new SelectItem.SingleColumn(value, null, "value"))
+            .toList();
+    QueryPlan plan =
+        queries.planQuery(
+            context,
+            new Query(
+                new QueryBody.Select(
+                    false, items, rewrite.source(), rewrite.condition(), List.of(), null)));
+    List<PartitionVersion> readVersions =
+        Tables.getPartitions(context.getImage(), table, List.of()).stream()
+            .map(
+                partition ->
+                    PartitionVersion.newBuilder()
+                        .setPartitionId(partition.id())
+                        .setVersion(partition.visibleVersion())
+                        .build())
+            .toList();
+    LoadRequest request =
+        SqlLoads.createRequest(table, context)
+            .setColumns(List.copyOf(values.keySet()))
+            .setPartial(true)
+            .setReadVersions(readVersions)
+            .build();
+    try (QueryResult result = queries.openResult(context, plan)) {
+      return SqlLoads.loadRows(
+          loads, request, () -> applySequenceCheck(result.nextBatch()), context);
+    }
+  }
+
+  /** Returns an expression that is TRUE for a row that nodes would ignore as outdated (R4). */
+  private static SqlExpression createSequenceCheck(
+      TableDefinition table, Map<ColumnDefinition, SqlExpression> values) {
+    return Tables.findSequenceColumn(table)
+        .filter(values::containsKey)
+        .<SqlExpression>map(
+            column -> {
+              SqlExpression oldValue = new SqlExpression.ColumnName(List.of(column.getName()));
+              SqlExpression hasOldValue = new SqlExpression.Call("=", oldValue, oldValue);
+              return new SqlExpression.Call(
+                  "coalesce",
+                  new SqlExpression.Call("<", requireNonNull(values.get(column)), oldValue),
+                  hasOldValue);
+            })
+        .orElse(new SqlExpression.Constant(false));
+  }
+
+  /** Removes the last column, which is the result of {@link #createSequenceCheck}. */
+  private static @Nullable Batch applySequenceCheck(@Nullable Batch rows) {
+    if (rows == null) {
+      return null;
+    }
+    int checkIndex = rows.getColumnCount() - 1;
+    checkValid(
+        IntStream.range(0, rows.getRowCount()).noneMatch(rows.getColumn(checkIndex)::getBoolean),
+        "UPDATE cannot lower a row's sequence column");
+    return rows.selectColumns(IntStream.range(0, checkIndex).boxed().toList());
+  }
+
+  private static TableReference.NamedTable createSource(
+      TableName name, List<String> partitionNames, @Nullable IdentifierContext alias) {
+    return new TableReference.NamedTable(
+        List.of(name.database(), name.table()),
+        partitionNames,
+        alias == null ? null : decodeIdentifier(alias));
+  }
+}
