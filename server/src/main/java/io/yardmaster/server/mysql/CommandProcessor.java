@@ -1,0 +1,197 @@
+package io.yardmaster.server.mysql;
+
+import static io.yardmaster.statement.support.Errors.createError;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.SqlLimits;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.statement.SqlSession;
+import io.yardmaster.statement.session.StatementRequest;
+import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.session.SystemVariables;
+import io.yardmaster.statement.support.SqlQuoting;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The command phase of one session. A reset or a change of user starts a new instance. */
+final class CommandProcessor implements AutoCloseable {
+  private static final int COM_INIT_DB = 0x02;
+  private static final int COM_QUERY = 0x03;
+  private static final int COM_FIELD_LIST = 0x04;
+  private static final int COM_STATISTICS = 0x09;
+  private static final int COM_PROCESS_KILL = 0x0C;
+  private static final int COM_PING = 0x0E;
+  private static final int COM_STMT_PREPARE = 0x16;
+  private static final int COM_STMT_EXECUTE = 0x17;
+  private static final int COM_STMT_SEND_LONG_DATA = 0x18;
+  private static final int COM_STMT_CLOSE = 0x19;
+  private static final int COM_STMT_RESET = 0x1A;
+  private static final int COM_SET_OPTION = 0x1B;
+  private static final int OPTION_MULTI_STATEMENTS_ON = 0;
+  private static final int MAX_PREPARED_STATEMENTS = 4_096;
+  private static final int MAX_PARAMETER_COUNT = 0xFFFF;
+
+  private final SqlSession session;
+  private final PacketChannel packets;
+  private final ResponseWriter responses;
+  private final ServerResources resources;
+  private final Map<Integer, PreparedStatement> preparedStatements = new HashMap<>();
+  private boolean allowsMultipleStatements;
+  private int lastStatementId;
+
+  CommandProcessor(
+      SqlSession session,
+      PacketChannel packets,
+      ResponseWriter responses,
+      ServerResources resources,
+      Capabilities capabilities) {
+    this.session = session;
+    this.packets = packets;
+    this.responses = responses;
+    this.resources = resources;
+    this.allowsMultipleStatements = capabilities.contains(Capabilities.MULTI_STATEMENTS);
+  }
+
+  SqlSession getSession() {
+    return session;
+  }
+
+  void processCommand(int command, ByteBuf payload) {
+    switch (command) {
+      case COM_QUERY -> executeText(WireFormat.readText(payload));
+      case COM_INIT_DB -> useDatabase(WireFormat.readText(payload));
+      case COM_PROCESS_KILL -> executeText("KILL " + payload.readUnsignedIntLE());
+      case COM_FIELD_LIST -> listFields(WireFormat.readNullTerminated(payload));
+      case COM_STATISTICS -> writeStatistics();
+      case COM_PING -> writeOk();
+      case COM_SET_OPTION -> {
+        allowsMultipleStatements = payload.readShortLE() == OPTION_MULTI_STATEMENTS_ON;
+        responses.writeEndOfRows(getStatus());
+      }
+      case COM_STMT_PREPARE -> prepareStatement(SqlText.tokenize(WireFormat.readText(payload)));
+      case COM_STMT_EXECUTE -> {
+        PreparedStatement statement = getPreparedStatement(payload.readIntLE());
+        executeStatement(
+            new StatementRequest(
+                statement.getText(), statement.readParameters(payload), statement.getDatabase()),
+            RowFormat.BINARY,
+            0);
+      }
+      case COM_STMT_RESET -> {
+        getPreparedStatement(payload.readIntLE()).discardLongData();
+        writeOk();
+      }
+      // These two have no response, not even for an unknown statement.
+      case COM_STMT_SEND_LONG_DATA ->
+          Optional.ofNullable(preparedStatements.get(payload.readIntLE()))
+              .ifPresent(
+                  statement -> statement.appendLongData(payload.readUnsignedShortLE(), payload));
+      case COM_STMT_CLOSE ->
+          Optional.ofNullable(preparedStatements.remove(payload.readIntLE()))
+              .ifPresent(PreparedStatement::close);
+      default ->
+          throw new ProtocolException(
+              MysqlError.UNKNOWN_COMMAND, "Command 0x%02X is not supported".formatted(command));
+    }
+  }
+
+  /** Selects {@code database} unless it is empty, and responds with OK. */
+  void useDatabase(String database) {
+    if (database.isEmpty()) {
+      writeOk();
+    } else {
+      executeText("USE " + SqlQuoting.quoteIdentifier(database));
+    }
+  }
+
+  @Override
+  public void close() {
+    preparedStatements.values().forEach(PreparedStatement::close);
+    preparedStatements.clear();
+    session.close();
+  }
+
+  private void executeText(String sql) {
+    List<SqlText> statements = SqlText.tokenize(sql).splitStatements();
+    if (statements.isEmpty()) {
+      writeOk();
+    } else if (statements.size() > 1 && !allowsMultipleStatements) {
+      throw createError(
+          ErrorCode.SYNTAX_ERROR,
+          "The text has %d statements, but the client has not enabled multiple statements",
+          statements.size());
+    }
+    for (int index = 0; index < statements.size(); index++) {
+      executeStatement(
+          session.createRequest(statements.get(index)),
+          RowFormat.TEXT,
+          index + 1 < statements.size() ? ResponseWriter.STATUS_MORE_RESULTS : 0);
+    }
+  }
+
+  private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
+    ResponseWriter.StatementResponse response = responses.beginResponse(format);
+    StatementResult result = session.executeStatement(request, response);
+    response.finishResponse(result, getStatus() | extraStatus);
+  }
+
+  private void prepareStatement(SqlText text) {
+    SqlLimits.checkLimit("the parameter count", text.parameterCount(), MAX_PARAMETER_COUNT);
+    if (preparedStatements.size() >= MAX_PREPARED_STATEMENTS) {
+      throw createError(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A connection can have at most %d prepared statements",
+          MAX_PREPARED_STATEMENTS);
+    }
+    List<ResultColumn> columns = session.describeStatement(text);
+    preparedStatements.put(
+        ++lastStatementId,
+        new PreparedStatement(
+            text, session.getState().getDatabase(), resources.preparedStatementMemory()));
+    responses.writePrepareOk(lastStatementId, text.parameterCount(), columns);
+  }
+
+  private PreparedStatement getPreparedStatement(int statementId) {
+    PreparedStatement statement = preparedStatements.get(statementId);
+    if (statement == null) {
+      throw new ProtocolException(
+          MysqlError.UNKNOWN_STATEMENT_HANDLER,
+          "Unknown prepared statement: statementId=" + statementId);
+    }
+    return statement;
+  }
+
+  private void listFields(String table) {
+    SqlText query = SqlText.tokenize("SELECT * FROM " + SqlQuoting.quoteIdentifier(table));
+    responses.writeFieldList(session.describeStatement(query), getStatus());
+  }
+
+  private void writeStatistics() {
+    long uptimeSeconds =
+        Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()).toSeconds();
+    packets
+        .beginPacket()
+        .writeCharSequence(
+            "Uptime: %d  Threads: %d"
+                .formatted(uptimeSeconds, resources.sessions().listSessions().size()),
+            UTF_8);
+    packets.endPacket();
+  }
+
+  private void writeOk() {
+    responses.writeOk(StatementResult.EMPTY, getStatus());
+  }
+
+  private int getStatus() {
+    return session.getState().getVariables().isEnabled(SystemVariables.AUTOCOMMIT)
+        ? ResponseWriter.STATUS_AUTOCOMMIT
+        : 0;
+  }
+}

@@ -1,0 +1,135 @@
+package io.yardmaster.server.mysql;
+
+import com.google.common.base.Strings;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.socket.SocketChannel;
+import io.yardmaster.statement.SqlSession;
+import io.yardmaster.statement.security.AuditLog;
+import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.session.Session;
+import io.yardmaster.statement.session.StatementSettings;
+import io.yardmaster.statement.session.SystemVariables;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The whole conversation with one client, as sequential code for a virtual thread. */
+final class MysqlConnection implements Runnable {
+  private static final Logger logger = LoggerFactory.getLogger(MysqlConnection.class);
+  private static final int COM_QUIT = 0x01;
+  private static final int COM_CHANGE_USER = 0x11;
+  private static final int COM_RESET_CONNECTION = 0x1F;
+
+  private final SocketChannel channel;
+  private final ServerResources resources;
+  private final PacketChannel packets;
+  private final Handshake handshake;
+  private final ResponseWriter responses;
+  private final Semaphore connectionSlots;
+  private final int connectionId;
+
+  /** Null during the handshake. The event loop reads it when the channel closes. */
+  private volatile @Nullable CommandProcessor processor;
+
+  MysqlConnection(SocketChannel channel, ServerResources resources, Semaphore connectionSlots) {
+    this.channel = channel;
+    this.resources = resources;
+    this.connectionSlots = connectionSlots;
+    this.packets = new PacketChannel(channel, resources.commandMemory());
+    this.handshake = new Handshake(packets, resources, channel.remoteAddress().getAddress());
+    this.responses = new ResponseWriter(packets, handshake);
+    this.connectionId = resources.sessions().allocateConnectionId();
+  }
+
+  @Override
+  public void run() {
+    channel
+        .closeFuture()
+        .addListener(_ -> findProcessor().ifPresent(current -> current.getSession().close()));
+    try (packets) {
+      try {
+        serveClient();
+      } catch (RuntimeException e) {
+        responses.writeError(e);
+        packets.flushPackets();
+      }
+    } catch (ConnectionClosedException e) {
+      logger.debug("Closing connectionId={}: {}", connectionId, e.getMessage());
+    } finally {
+      findProcessor().ifPresent(CommandProcessor::close);
+    }
+  }
+
+  /** An exception from this method ends the connection; a failed command does not. */
+  private void serveClient() {
+    if (!connectionSlots.tryAcquire()) {
+      throw new ProtocolException(
+          MysqlError.TOO_MANY_CONNECTIONS,
+          "Too many connections; see the setting " + StatementSettings.MAX_CONNECTIONS.name());
+    }
+    channel.closeFuture().addListener(_ -> connectionSlots.release());
+    Future<?> handshakeTimeout =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), Handshake.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      logIn(handshake.greetClient(connectionId));
+    } finally {
+      handshakeTimeout.cancel(false);
+    }
+    do {
+      packets.flushPackets();
+    } while (processNextCommand(findProcessor().orElseThrow()));
+  }
+
+  /** Returns false once the client has quit. */
+  private boolean processNextCommand(CommandProcessor current) {
+    Session state = current.getSession().getState();
+    packets.setWriteTimeout(state.getVariables().getSeconds(SystemVariables.NET_WRITE_TIMEOUT));
+    ByteBuf payload =
+        packets.readPacket(
+            Packet.MAX_COMMAND_LENGTH,
+            state.getVariables().getSeconds(SystemVariables.WAIT_TIMEOUT));
+    int command = payload.readUnsignedByte();
+    switch (command) {
+      case COM_QUIT -> {
+        return false;
+      }
+      case COM_CHANGE_USER ->
+          logIn(HandshakeResponse.decodeChangeUser(payload, handshake.getCapabilities()));
+      case COM_RESET_CONNECTION ->
+          startSession(state.getIdentity(), Strings.nullToEmpty(state.getDatabase()));
+      default -> {
+        try {
+          current.processCommand(command, payload);
+        } catch (RuntimeException e) {
+          responses.writeError(e);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void logIn(HandshakeResponse response) {
+    Identity identity = handshake.authenticateClient(response);
+    AuditLog.recordLogin(identity, "OK");
+    startSession(identity, response.database());
+  }
+
+  private void startSession(Identity identity, String database) {
+    findProcessor().ifPresent(CommandProcessor::close);
+    SqlSession session = resources.sessions().openSession(connectionId, identity, channel::close);
+    CommandProcessor newProcessor =
+        new CommandProcessor(session, packets, responses, resources, handshake.getCapabilities());
+    processor = newProcessor;
+    newProcessor.useDatabase(database);
+  }
+
+  private Optional<CommandProcessor> findProcessor() {
+    return Optional.ofNullable(processor);
+  }
+}

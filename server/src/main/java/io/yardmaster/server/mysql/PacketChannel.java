@@ -1,0 +1,144 @@
+package io.yardmaster.server.mysql;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
+import io.yardmaster.common.YardmasterException;
+import java.time.Duration;
+
+/** Blocking packet input and output for one connection's thread. */
+final class PacketChannel implements AutoCloseable {
+  private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+  private static final int INITIAL_BUFFER_BYTES = 1 << 10;
+  private static final Duration PAYLOAD_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_UNRESERVED_LENGTH = 16 << 10;
+
+  /** The heap that tokens and syntax trees take for each byte of a long INSERT. */
+  private static final int HEAP_BYTES_PER_COMMAND_BYTE = 64;
+
+  private final Channel channel;
+  private final ChannelInput input;
+  private final MemoryBudget commandMemory;
+  private Duration writeTimeout = PAYLOAD_TIMEOUT;
+  private ChannelFuture lastWrite;
+  private ByteBuf output = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+  private int packetStart;
+  private int sequenceId;
+  private long reservedBytes;
+
+  PacketChannel(Channel channel, MemoryBudget commandMemory) {
+    this.channel = channel;
+    this.input = new ChannelInput(channel);
+    this.commandMemory = commandMemory;
+    this.lastWrite = channel.newSucceededFuture();
+    channel.pipeline().addLast(input);
+  }
+
+  void setWriteTimeout(Duration timeout) {
+    writeTimeout = timeout;
+  }
+
+  void startTls(SslContext tls) {
+    input.startTls(tls);
+  }
+
+  /**
+   * Returns the next payload, whose memory stays reserved until the next call. A refused packet is
+   * consumed, because clients read the error only after they have sent all of it.
+   */
+  ByteBuf readPacket(int maxLength, Duration idleTimeout) {
+    releaseReservation();
+    int length = readHeader(idleTimeout);
+    try {
+      admitPayload(length, maxLength);
+    } catch (ProtocolException | YardmasterException e) {
+      skipPayload(length);
+      throw e;
+    }
+    return input.readBytes(length, PAYLOAD_TIMEOUT);
+  }
+
+  /** Returns the buffer for a packet's payload; call {@link #endPacket} after writing it. */
+  ByteBuf beginPacket() {
+    packetStart = output.writerIndex();
+    return output.writeInt(0);
+  }
+
+  /** Blocks while the client is behind, which is the back-pressure on a result. */
+  void endPacket() {
+    int length = output.writerIndex() - packetStart - Packet.HEADER_LENGTH;
+    if (length < Packet.CONTINUED_LENGTH) {
+      output.setIntLE(packetStart, length | (sequenceId++ << 24));
+    } else {
+      splitPacket(length);
+    }
+    if (output.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
+      flushPackets();
+    }
+  }
+
+  void flushPackets() {
+    if (!output.isReadable()) {
+      return;
+    }
+    if (!lastWrite.awaitUninterruptibly(writeTimeout.toMillis()) || !lastWrite.isSuccess()) {
+      throw new ConnectionClosedException("the client does not read");
+    }
+    lastWrite = channel.writeAndFlush(output);
+    output = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+  }
+
+  @Override
+  public void close() {
+    releaseReservation();
+    channel.close();
+  }
+
+  private int readHeader(Duration timeout) {
+    ByteBuf header = input.readBytes(Packet.HEADER_LENGTH, timeout);
+    int length = header.readUnsignedMediumLE();
+    sequenceId = header.readUnsignedByte() + 1;
+    return length;
+  }
+
+  private void admitPayload(int length, int maxLength) {
+    if (length > maxLength) {
+      throw new ProtocolException(
+          MysqlError.PACKET_TOO_LARGE,
+          "The packet exceeds the limit of %d bytes".formatted(maxLength));
+    }
+    if (length > MAX_UNRESERVED_LENGTH) {
+      long byteCount = (long) length * HEAP_BYTES_PER_COMMAND_BYTE;
+      commandMemory.reserveBytes(byteCount, PAYLOAD_TIMEOUT);
+      reservedBytes = byteCount;
+    }
+  }
+
+  private void skipPayload(int firstLength) {
+    int length = firstLength;
+    while (length == Packet.CONTINUED_LENGTH) {
+      input.skipBytes(length, PAYLOAD_TIMEOUT);
+      length = readHeader(PAYLOAD_TIMEOUT);
+    }
+    input.skipBytes(length, PAYLOAD_TIMEOUT);
+  }
+
+  private void releaseReservation() {
+    if (reservedBytes > 0) {
+      commandMemory.releaseBytes(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  private void splitPacket(int length) {
+    ByteBuf payload = output.copy(packetStart + Packet.HEADER_LENGTH, length);
+    output.writerIndex(packetStart);
+    int partLength;
+    do {
+      partLength = Math.min(payload.readableBytes(), Packet.CONTINUED_LENGTH);
+      output.writeMediumLE(partLength).writeByte(sequenceId++).writeBytes(payload, partLength);
+    } while (partLength == Packet.CONTINUED_LENGTH);
+  }
+}

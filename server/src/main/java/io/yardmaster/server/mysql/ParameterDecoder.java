@@ -1,0 +1,77 @@
+package io.yardmaster.server.mysql;
+
+import static io.yardmaster.sql.Syntax.createUnsupportedError;
+import static io.yardmaster.statement.support.Errors.checkValid;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the binary parameter values of {@code COM_STMT_EXECUTE}. */
+final class ParameterDecoder {
+  private static final int UNSIGNED_FLAG = 0x8000;
+
+  /** Bounded, because BigDecimal takes quadratic time to parse digits and to apply an exponent. */
+  private static final Pattern DECIMAL_TEXT =
+      Pattern.compile("[+-]?(\\d{1,80}(\\.\\d{0,80})?|\\.\\d{1,80})([eE][+-]?\\d{1,2})?");
+
+  private ParameterDecoder() {}
+
+  /** Returns null, or a Long, Double, BigDecimal, LocalDate, LocalDateTime or String. */
+  static @Nullable Object readValue(ByteBuf input, int typeAndFlags) {
+    boolean unsigned = (typeAndFlags & UNSIGNED_FLAG) != 0;
+    return switch (typeAndFlags & 0xFF) {
+      case ColumnType.NULL -> null;
+      case ColumnType.TINY -> (long) (unsigned ? input.readUnsignedByte() : input.readByte());
+      case ColumnType.SHORT, ColumnType.YEAR ->
+          (long) (unsigned ? input.readUnsignedShortLE() : input.readShortLE());
+      case ColumnType.LONG, ColumnType.INT24 ->
+          unsigned ? input.readUnsignedIntLE() : (long) input.readIntLE();
+      case ColumnType.LONGLONG -> decodeLong(input.readLongLE(), unsigned);
+      // The shortest digits, so that 0.1f means the same as in a client-side prepared statement.
+      case ColumnType.FLOAT -> Double.valueOf(Float.toString(input.readFloatLE()));
+      case ColumnType.DOUBLE -> input.readDoubleLE();
+      case ColumnType.DATE -> readDateTime(input).toLocalDate();
+      case ColumnType.DATETIME, ColumnType.TIMESTAMP -> readDateTime(input);
+      case ColumnType.TIME -> throw createUnsupportedError("A parameter of type TIME");
+      case ColumnType.DECIMAL, ColumnType.NEW_DECIMAL -> readDecimal(input);
+      default -> WireFormat.readText(WireFormat.readLengthEncoded(input));
+    };
+  }
+
+  private static Number decodeLong(long bits, boolean unsigned) {
+    return unsigned && bits < 0 ? new BigDecimal(Long.toUnsignedString(bits)) : bits;
+  }
+
+  private static BigDecimal readDecimal(ByteBuf input) {
+    String text = WireFormat.readText(WireFormat.readLengthEncoded(input));
+    checkValid(DECIMAL_TEXT.matcher(text).matches(), "Invalid DECIMAL parameter '%.100s'", text);
+    BigDecimal value = new BigDecimal(text);
+    return value.setScale(Math.max(0, value.scale()));
+  }
+
+  /** The encoding omits trailing fields that are zero. */
+  private static LocalDateTime readDateTime(ByteBuf input) {
+    ByteBuf fields = Unpooled.buffer().writeBytes(input, input.readUnsignedByte()).writeZero(11);
+    try {
+      return LocalDateTime.of(
+              fields.readUnsignedShortLE(),
+              fields.readByte(),
+              fields.readByte(),
+              fields.readByte(),
+              fields.readByte(),
+              fields.readByte())
+          .with(ChronoField.MICRO_OF_SECOND, fields.readUnsignedIntLE());
+    } catch (DateTimeException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT, "Invalid date parameter: " + e.getMessage(), e);
+    }
+  }
+}

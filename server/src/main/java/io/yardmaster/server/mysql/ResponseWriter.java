@@ -1,0 +1,194 @@
+package io.yardmaster.server.mysql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.buffer.ByteBuf;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.statement.session.ResultSink;
+import io.yardmaster.statement.session.StatementResult;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes OK, ERR and result set packets. */
+final class ResponseWriter {
+  static final int STATUS_AUTOCOMMIT = 0x0002;
+  static final int STATUS_MORE_RESULTS = 0x0008;
+
+  private static final Logger logger = LoggerFactory.getLogger(ResponseWriter.class);
+  private static final int OK_HEADER = 0x00;
+  private static final int EOF_HEADER = 0xFE;
+  private static final int ERROR_HEADER = 0xFF;
+  private static final int COLUMN_FIXED_FIELDS_LENGTH = 12;
+
+  private static final int MAX_MESSAGE_LENGTH = 2_000;
+  private static final ResultColumn PARAMETER_COLUMN = new ResultColumn("?", Types.STRING, null);
+  private static final ResultColumn.Origin NO_ORIGIN =
+      new ResultColumn.Origin("", "", ColumnDefinition.getDefaultInstance());
+
+  private final PacketChannel packets;
+  private final Handshake handshake;
+
+  ResponseWriter(PacketChannel packets, Handshake handshake) {
+    this.packets = packets;
+    this.handshake = handshake;
+  }
+
+  /** Writes the response to one statement: a result set if it has columns, and otherwise OK. */
+  final class StatementResponse implements ResultSink {
+    private final RowFormat format;
+    private boolean hasColumns;
+
+    private StatementResponse(RowFormat format) {
+      this.format = format;
+    }
+
+    @Override
+    public void acceptColumns(List<ResultColumn> columns) {
+      hasColumns = true;
+      WireFormat.writeLength(packets.beginPacket(), columns.size());
+      packets.endPacket();
+      writeColumnBlock(columns);
+    }
+
+    @Override
+    public void acceptRows(Batch batch) {
+      Vector[] columns = new Vector[batch.getColumnCount()];
+      Arrays.setAll(columns, batch::getColumn);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        format.writeRow(packets.beginPacket(), columns, row);
+        packets.endPacket();
+      }
+    }
+
+    void finishResponse(StatementResult result, int status) {
+      if (hasColumns) {
+        writeEndOfRows(status);
+      } else {
+        writeOk(result, status);
+      }
+    }
+  }
+
+  StatementResponse beginResponse(RowFormat format) {
+    return new StatementResponse(format);
+  }
+
+  void writeOk(StatementResult result, int status) {
+    writeOkPacket(OK_HEADER, result, status);
+  }
+
+  void writeEndOfRows(int status) {
+    if (handshake.getCapabilities().contains(Capabilities.DEPRECATE_EOF)) {
+      writeOkPacket(EOF_HEADER, StatementResult.EMPTY, status);
+    } else {
+      packets.beginPacket().writeByte(EOF_HEADER).writeShortLE(0).writeShortLE(status);
+      packets.endPacket();
+    }
+  }
+
+  void writePrepareOk(int statementId, int parameterCount, List<ResultColumn> columns) {
+    packets
+        .beginPacket()
+        .writeByte(OK_HEADER)
+        .writeIntLE(statementId)
+        .writeShortLE(columns.size())
+        .writeShortLE(parameterCount)
+        .writeZero(3); // A filler and the warning count.
+    packets.endPacket();
+    writeColumnBlock(Collections.nCopies(parameterCount, PARAMETER_COLUMN));
+    writeColumnBlock(columns);
+  }
+
+  void writeFieldList(List<ResultColumn> columns, int status) {
+    for (ResultColumn column : columns) {
+      beginColumnPacket(column).writeByte(WireFormat.NULL_MARKER); // No default value.
+      packets.endPacket();
+    }
+    writeEndOfRows(status);
+  }
+
+  /** An error is also valid in the middle of a result set, which it ends. */
+  void writeError(RuntimeException failure) {
+    switch (failure) {
+      case ConnectionClosedException e -> throw e;
+      case ProtocolException e -> writeError(e.getError(), String.valueOf(e.getMessage()));
+      case IndexOutOfBoundsException _ ->
+          writeError(MysqlError.MALFORMED_PACKET, "Malformed packet: a field is truncated");
+      default -> {
+        YardmasterException error = YardmasterException.from(failure);
+        if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
+          logger.error("A MySQL command failed", error);
+        }
+        writeError(MysqlError.fromCode(error.getCode()), error.getMessage());
+      }
+    }
+  }
+
+  private void writeError(MysqlError error, String message) {
+    packets
+        .beginPacket()
+        .writeByte(ERROR_HEADER)
+        .writeShortLE(error.getNumber())
+        .writeCharSequence(
+            "#" + error.getSqlState() + Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."), UTF_8);
+    packets.endPacket();
+  }
+
+  private void writeOkPacket(int header, StatementResult result, int status) {
+    ByteBuf output = packets.beginPacket().writeByte(header);
+    WireFormat.writeLength(output, result.rowCount());
+    WireFormat.writeLength(output, 0); // The last insert id.
+    output.writeShortLE(status).writeShortLE(0); // No warnings.
+    if (!result.info().isEmpty()) {
+      WireFormat.writeLengthEncoded(output, result.info());
+    }
+    packets.endPacket();
+  }
+
+  private void writeColumnBlock(List<ResultColumn> columns) {
+    for (ResultColumn column : columns) {
+      beginColumnPacket(column);
+      packets.endPacket();
+    }
+    if (!columns.isEmpty() && !handshake.getCapabilities().contains(Capabilities.DEPRECATE_EOF)) {
+      writeEndOfRows(STATUS_AUTOCOMMIT);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private ByteBuf beginColumnPacket(ResultColumn column) {
+    ResultColumn.Origin origin = requireNonNullElse(column.origin(), NO_ORIGIN);
+    ColumnType type = ColumnType.fromColumn(column);
+    ByteBuf output = packets.beginPacket();
+    for (String name :
+        List.of(
+            "def",
+            origin.database(),
+            origin.table(),
+            origin.table(),
+            column.name(),
+            origin.definition().getName())) {
+      WireFormat.writeLengthEncoded(output, name);
+    }
+    return output
+        .writeByte(COLUMN_FIXED_FIELDS_LENGTH)
+        .writeShortLE(type.getCollation())
+        .writeIntLE(type.length())
+        .writeByte(type.code())
+        .writeShortLE(0) // No flags: an outer join can put NULL into any column.
+        .writeByte(type.decimals())
+        .writeShortLE(0);
+  }
+}

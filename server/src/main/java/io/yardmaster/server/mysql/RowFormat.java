@@ -1,0 +1,95 @@
+package io.yardmaster.server.mysql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.yardmaster.engine.type.Dates;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Vector;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
+
+/** Encodes result rows from column vectors. Strings are copied as bytes, never decoded. */
+enum RowFormat {
+  /** For {@code COM_QUERY}. */
+  TEXT {
+    @Override
+    void writeRow(ByteBuf output, Vector[] columns, int row) {
+      for (Vector column : columns) {
+        if (column.isNull(row)) {
+          output.writeByte(WireFormat.NULL_MARKER);
+        } else {
+          writeText(output, column, row);
+        }
+      }
+    }
+  },
+
+  /** For {@code COM_STMT_EXECUTE}. */
+  BINARY {
+    @Override
+    void writeRow(ByteBuf output, Vector[] columns, int row) {
+      int bitmapStart = output.writeByte(0).writerIndex();
+      output.writeZero(Math.ceilDiv(columns.length + NULL_BITMAP_OFFSET, Byte.SIZE));
+      for (int index = 0; index < columns.length; index++) {
+        if (columns[index].isNull(row)) {
+          int bit = index + NULL_BITMAP_OFFSET;
+          int byteIndex = bitmapStart + bit / Byte.SIZE;
+          output.setByte(byteIndex, output.getByte(byteIndex) | (1 << (bit % Byte.SIZE)));
+        } else {
+          writeBinary(output, columns[index], row);
+        }
+      }
+    }
+  };
+
+  private static final int NULL_BITMAP_OFFSET = 2;
+  private static final int DATE_LENGTH = 4;
+  private static final int SECONDS_LENGTH = 7;
+  private static final int MICROSECONDS_LENGTH = 11;
+
+  abstract void writeRow(ByteBuf output, Vector[] columns, int row);
+
+  private static void writeText(ByteBuf output, Vector column, int row) {
+    if (Types.isString(column.getType())) {
+      int length = column.getStringLength(row);
+      WireFormat.writeLength(output, length);
+      output.writeBytes(column.getStringBytes(), column.getStringOffset(row), length);
+    } else {
+      WireFormat.writeLengthEncoded(output, requireNonNull(column.getText(row)));
+    }
+  }
+
+  private static void writeBinary(ByteBuf output, Vector column, int row) {
+    switch (column.getType().getKind()) {
+      case BOOLEAN, TINYINT -> output.writeByte((int) column.getLong(row));
+      case SMALLINT -> output.writeShortLE((int) column.getLong(row));
+      case INT -> output.writeIntLE((int) column.getLong(row));
+      case BIGINT -> output.writeLongLE(column.getLong(row));
+      case FLOAT -> output.writeFloatLE((float) column.getDouble(row));
+      case DOUBLE -> output.writeDoubleLE(column.getDouble(row));
+      case DATE ->
+          writeDate(output.writeByte(DATE_LENGTH), LocalDate.ofEpochDay(column.getLong(row)));
+      case DATETIME -> writeDateTime(output, Dates.toDateTime(column.getLong(row)));
+      default -> writeText(output, column, row);
+    }
+  }
+
+  private static void writeDate(ByteBuf output, LocalDate date) {
+    output
+        .writeShortLE(date.getYear())
+        .writeByte(date.getMonthValue())
+        .writeByte(date.getDayOfMonth());
+  }
+
+  private static void writeDateTime(ByteBuf output, LocalDateTime value) {
+    int micros = value.get(ChronoField.MICRO_OF_SECOND);
+    writeDate(
+        output.writeByte(micros == 0 ? SECONDS_LENGTH : MICROSECONDS_LENGTH), value.toLocalDate());
+    output.writeByte(value.getHour()).writeByte(value.getMinute()).writeByte(value.getSecond());
+    if (micros != 0) {
+      output.writeIntLE(micros);
+    }
+  }
+}

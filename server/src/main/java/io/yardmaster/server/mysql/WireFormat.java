@@ -1,0 +1,89 @@
+package io.yardmaster.server.mysql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import java.nio.charset.CharacterCodingException;
+import java.util.Objects;
+
+/**
+ * The protocol's length-encoded and null-terminated fields. Like {@link ByteBuf}, the readers throw
+ * {@link IndexOutOfBoundsException} on a truncated field.
+ */
+final class WireFormat {
+  static final int NULL_MARKER = 0xFB;
+  private static final int TWO_BYTE_MARKER = 0xFC;
+  private static final int THREE_BYTE_MARKER = 0xFD;
+  private static final int EIGHT_BYTE_MARKER = 0xFE;
+
+  private WireFormat() {}
+
+  static void writeLength(ByteBuf output, long value) {
+    if (value < NULL_MARKER) {
+      output.writeByte((int) value);
+    } else if (value < 1 << 16) {
+      output.writeByte(TWO_BYTE_MARKER).writeShortLE((int) value);
+    } else if (value < 1 << 24) {
+      output.writeByte(THREE_BYTE_MARKER).writeMediumLE((int) value);
+    } else {
+      output.writeByte(EIGHT_BYTE_MARKER).writeLongLE(value);
+    }
+  }
+
+  static long readLength(ByteBuf input) {
+    int first = input.readUnsignedByte();
+    return switch (first) {
+      case TWO_BYTE_MARKER -> input.readUnsignedShortLE();
+      case THREE_BYTE_MARKER -> input.readUnsignedMediumLE();
+      case EIGHT_BYTE_MARKER -> input.readLongLE();
+      default -> first;
+    };
+  }
+
+  static void writeLengthEncoded(ByteBuf output, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    writeLength(output, bytes.length);
+    output.writeBytes(bytes);
+  }
+
+  static ByteBuf readLengthEncoded(ByteBuf input) {
+    long length = readLength(input);
+    Objects.checkFromIndexSize(0, length, input.readableBytes());
+    return input.readSlice((int) length);
+  }
+
+  static void writeNullTerminated(ByteBuf output, String text) {
+    output.writeCharSequence(text, UTF_8);
+    output.writeByte(0);
+  }
+
+  /**
+   * Some clients omit the terminator of a packet's last field, so the packet's end counts as one.
+   */
+  static String readNullTerminated(ByteBuf input) {
+    int length = input.bytesBefore((byte) 0);
+    if (length < 0) {
+      return readText(input);
+    }
+    String text = readText(input.readSlice(length));
+    input.skipBytes(1);
+    return text;
+  }
+
+  /** Reads the remaining bytes. Malformed UTF-8 is refused, since replacing it would alter data. */
+  static String readText(ByteBuf input) {
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(input.readSlice(input.readableBytes()).nioBuffer())
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_DATA,
+          "The packet is not valid UTF-8; set the client's character set to utf8mb4",
+          e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.yardmaster.server.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.sql.SqlText;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Random bytes either decode or fail with an exception that has a MySQL error. */
+class PacketDecodingTest {
+  private static final int SEED_COUNT = Integer.getInteger("fuzz.seeds", 20_000);
+  private static final int BUDGET_BYTES = 1 << 20;
+
+  @Test
+  void decodesOrRefusesAnyHandshakeResponse() {
+    fuzzDecoder(
+        (payload, random) -> HandshakeResponse.decode(payload, new Capabilities(random.nextInt())));
+  }
+
+  @Test
+  void decodesOrRefusesAnyChangeOfUser() {
+    fuzzDecoder(
+        (payload, random) ->
+            HandshakeResponse.decodeChangeUser(payload, new Capabilities(random.nextInt())));
+  }
+
+  @Test
+  void decodesOrRefusesAnyParametersAndReleasesTheirMemory() {
+    MemoryBudget memory = new MemoryBudget("the test", BUDGET_BYTES);
+    SqlText text = SqlText.tokenize("SELECT ?, ?");
+
+    fuzzDecoder(
+        (payload, random) -> {
+          try (PreparedStatement statement = new PreparedStatement(text, null, memory)) {
+            if (random.nextInt(4) == 0) {
+              statement.appendLongData(random.nextInt(3), createPayload(random));
+            }
+            statement.readParameters(payload);
+          }
+        });
+
+    memory.reserveBytes(BUDGET_BYTES, Duration.ZERO);
+    assertThatThrownBy(() -> memory.reserveBytes(1, Duration.ZERO))
+        .hasMessageContaining("retry later");
+  }
+
+  @Test
+  void decodesAnUnsignedBigintAboveTheSignedRange() {
+    assertThat(ParameterDecoder.readValue(Unpooled.copyLong(-1L), 0x8000 | ColumnType.LONGLONG))
+        .isEqualTo(new BigDecimal("18446744073709551615"));
+  }
+
+  private static void fuzzDecoder(BiConsumer<ByteBuf, SplittableRandom> decoder) {
+    int refusedCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      try {
+        decoder.accept(createPayload(random), random);
+      } catch (IndexOutOfBoundsException | ProtocolException | YardmasterException e) {
+        refusedCount++;
+      } catch (RuntimeException e) {
+        throw new AssertionError("seed=" + seed, e);
+      }
+    }
+    assertThat(refusedCount).isStrictlyBetween(0, SEED_COUNT);
+  }
+
+  /** Most bytes are type codes, short lengths or length markers, so that decoding gets far. */
+  private static ByteBuf createPayload(SplittableRandom random) {
+    ByteBuf payload = Unpooled.buffer();
+    for (int count = random.nextInt(80); count > 0; count--) {
+      payload.writeByte(random.nextInt(8) == 0 ? random.nextInt(-16, 128) : random.nextInt(14));
+    }
+    return payload;
+  }
+}
