@@ -53,7 +53,7 @@ public final class CloneService {
         threads.execute(() -> store.finishOrder(call, executeTask(task, replica.getIds())));
       }
     } catch (EngineException refusal) {
-      call.runAfterDispatch(() -> store.finishOrder(call, () -> RequestException.toReply(refusal)));
+      store.refuseOrder(call, refusal);
     }
   }
 

@@ -61,7 +61,6 @@ final class CloneTask {
 
   /** Returns the destination replica, or throws a refusal. */
   Replica validateOrder() {
-    store.getLatestState().getIdentity().checkEpoch(request.getEpoch());
     RequestException.checkAtLeast("version", order.getVersion(), 1);
     RequestException.checkAtLeast("timeout_millis", order.getTimeoutMillis(), 1);
     Addresses.parseAddress("source_address", order.getSourceAddress());

@@ -48,7 +48,7 @@ final class EncodedItem {
   private @Nullable EngineException refusal;
 
   /** {@code replica} is the node's replica of the item's tablet, if there is one. */
-  EncodedItem(WriteItem item, @Nullable Replica replica, Supplier<Layout> layout) {
+  EncodedItem(WriteItem item, @Nullable Replica replica, Layout layout) {
     this.item = item;
     this.replica = replica;
     try {
@@ -56,7 +56,7 @@ final class EncodedItem {
         addDeletion(replica.getSchema());
       } else if (replica != null
           && (item.getBatch().getRowCount() != 0 || item.getBatch().getColumnsCount() != 0)) {
-        addRows(replica.getSchema(), layout.get());
+        addRows(replica.getSchema(), layout);
       }
     } catch (EngineException e) {
       refusal = e;
@@ -107,9 +107,9 @@ final class EncodedItem {
   }
 
   private void addRows(ReplicaSchema schema, Layout layout) {
-    schema.checkLayout(layout);
+    
     List<DataType> types = layout.columns().getTypes();
-    Iterator<Batch> chunks = BatchCodec.decodeInChunks(item.getBatch(), types);
+    Iterator<Batch> chunks = BatchCodec.decodeInChunks(item.getBatch(), types); schema.checkLayout(layout);
     while (chunks.hasNext()) {
       Batch rows = readSortBuffer(chunks, types);
       checkNullability(rows, layout.columns());

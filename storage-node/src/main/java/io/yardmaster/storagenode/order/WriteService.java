@@ -40,7 +40,11 @@ public final class WriteService {
 
   public void writeRows(Call call) {
     WriteRowsRequest request = call.getRequest().getWriteRows();
-    Supplier<Layout> layout = new RequestLayout(request);
+    Layout layout;
+try {
+ RequestException.checkAtLeast("txn_id", request.getTxnId(), 1);
+ layout = store.getDefinitions().internLayout(request.getColumnsList(), request.getPartial());
+} catch (EngineException refusal) { store.refuseOrder(call, refusal); return; }
     List<EncodedItem> items = new ArrayList<>(request.getItemsCount());
     for (WriteItem item : request.getItemsList()) {
       items.add(
@@ -49,7 +53,6 @@ public final class WriteService {
     store.executeOrder(
         call,
         (mutation, reply) -> {
-          RequestException.checkAtLeast("txn_id", request.getTxnId(), 1);
           WriteRowsReply.Builder results = WriteRowsReply.newBuilder();
           for (EncodedItem encoded : items) {
             WriteItem item = encoded.getItem();
@@ -161,22 +164,4 @@ public final class WriteService {
     }
   }
 
-  /** Validates the columns of a request once, and only if one of its items has rows. */
-  private final class RequestLayout implements Supplier<Layout> {
-    private final WriteRowsRequest request;
-    private @Nullable Layout layout;
-
-    RequestLayout(WriteRowsRequest request) {
-      this.request = request;
-    }
-
-    @Override
-    public Layout get() {
-      if (layout == null) {
-        layout =
-            store.getDefinitions().internLayout(request.getColumnsList(), request.getPartial());
-      }
-      return layout;
-    }
   }
-}
