@@ -12,10 +12,12 @@ import io.yardmaster.storagenode.compaction.Compactor;
 import io.yardmaster.storagenode.order.PublishService;
 import io.yardmaster.storagenode.order.ReplicaService;
 import io.yardmaster.storagenode.order.WriteService;
+import io.yardmaster.storagenode.query.FragmentService;
 import io.yardmaster.storagenode.rpc.NodeClient;
 import io.yardmaster.storagenode.rpc.RpcServer;
 import io.yardmaster.storagenode.runtime.BackgroundTask;
 import io.yardmaster.storagenode.runtime.NodeThreads;
+import io.yardmaster.storagenode.scan.ScanSource;
 import io.yardmaster.storagenode.status.HeartbeatService;
 import io.yardmaster.storagenode.status.ReplicaLister;
 import io.yardmaster.storagenode.status.Reporter;
@@ -42,6 +44,7 @@ public final class StorageNode implements Closeable {
   private final Compactor compactor;
   private final SpaceReclaimer reclaimer;
   private final CloneSource cloneSource;
+  private final FragmentService fragments;
   private final RpcServer server;
 
   /** Recovers the data directory and starts to serve. */
@@ -70,6 +73,14 @@ public final class StorageNode implements Closeable {
     reclaimer =
         new SpaceReclaimer(store, settings.staleRowsetRetention(), settings.openRowsetTimeout());
     cloneSource = new CloneSource(store);
+    fragments =
+        new FragmentService(
+            new ScanSource(store, compiler),
+            compiler,
+            client,
+            threads.getUnboundedPool(),
+            settings.maxConcurrentFragments(),
+            settings.queryMemoryBytes());
     server =
         new RpcServer(
             settings.listenAddress(),
@@ -91,6 +102,7 @@ public final class StorageNode implements Closeable {
   @Override
   public void close() throws IOException {
     server.close();
+    fragments.close();
     client.close();
     threads.close();
     store.close();
@@ -122,6 +134,9 @@ public final class StorageNode implements Closeable {
     dispatcher.addHandler(BodyCase.PUBLISH_VERSIONS, publishes::publishVersions);
     dispatcher.addHandler(BodyCase.SET_COMPACTION_LIMITS, publishes::setCompactionLimits);
     dispatcher.addHandler(BodyCase.CLONE_REPLICA, clones::cloneReplica);
+    dispatcher.addHandler(BodyCase.EXECUTE_FRAGMENT, fragments::executeFragment);
+    dispatcher.addHandler(BodyCase.FETCH_PAGE, fragments::fetchPage);
+    dispatcher.addHandler(BodyCase.CANCEL_QUERY, fragments::cancelQuery);
     dispatcher.addRead(
         BodyCase.GET_REPLICAS, request -> lister.getReplicas(request.getGetReplicas()));
     dispatcher.addRead(
@@ -149,6 +164,7 @@ public final class StorageNode implements Closeable {
   private Duration checkTimeouts() {
     server.replaceBusyReaders();
     cloneSource.expireTransfers();
+    fragments.expireFragments();
     client.closeIdleConnections();
     return TIMER_INTERVAL;
   }

@@ -32,7 +32,8 @@ final class ChunkStream extends BufferedStream {
     while (!data.hasRemaining() && !chunk.getLast()) {
       chunk = fetcher.fetchChunk(chunk.getTransferId(), nextChunkIndex);
       data = ByteBuffer.wrap(chunk.getData().toByteArray());
-      if (!data.hasRemaining() || Checksums.computeChecksum(data.array()) != chunk.getChecksum()) { throw new IOException("No data or a checksum mismatch in chunk_index=" + nextChunkIndex);
+      if (!data.hasRemaining() || Checksums.computeChecksum(data.array()) != chunk.getChecksum()) {
+        throw new IOException("No data or a checksum mismatch in chunk_index=" + nextChunkIndex);
       }
       nextChunkIndex++;
     }

@@ -24,7 +24,6 @@ import io.yardmaster.storagenode.store.Replica;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +106,10 @@ final class EncodedItem {
   }
 
   private void addRows(ReplicaSchema schema, Layout layout) {
-    
+
     List<DataType> types = layout.columns().getTypes();
-    Iterator<Batch> chunks = BatchCodec.decodeInChunks(item.getBatch(), types); schema.checkLayout(layout);
+    Iterator<Batch> chunks = BatchCodec.decodeInChunks(item.getBatch(), types);
+    schema.checkLayout(layout);
     while (chunks.hasNext()) {
       Batch rows = readSortBuffer(chunks, types);
       checkNullability(rows, layout.columns());

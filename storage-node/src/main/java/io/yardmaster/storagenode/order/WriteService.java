@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, stages and aborts rowsets (section 6). */
@@ -41,10 +40,13 @@ public final class WriteService {
   public void writeRows(Call call) {
     WriteRowsRequest request = call.getRequest().getWriteRows();
     Layout layout;
-try {
- RequestException.checkAtLeast("txn_id", request.getTxnId(), 1);
- layout = store.getDefinitions().internLayout(request.getColumnsList(), request.getPartial());
-} catch (EngineException refusal) { store.refuseOrder(call, refusal); return; }
+    try {
+      RequestException.checkAtLeast("txn_id", request.getTxnId(), 1);
+      layout = store.getDefinitions().internLayout(request.getColumnsList(), request.getPartial());
+    } catch (EngineException refusal) {
+      store.refuseOrder(call, refusal);
+      return;
+    }
     List<EncodedItem> items = new ArrayList<>(request.getItemsCount());
     for (WriteItem item : request.getItemsList()) {
       items.add(
@@ -163,5 +165,4 @@ try {
               .formatted(item.getTotalRowCount(), rowCount));
     }
   }
-
-  }
+}

@@ -147,10 +147,16 @@ public final class Store implements Closeable {
   }
 
   /** Refuses an invalid order, with the status of O1 if that applies too. */
-public void refuseOrder(Call call, EngineException refusal) { executeOrder(call, (_, _) -> { throw refusal; }); }
+  public void refuseOrder(Call call, EngineException refusal) {
+    executeOrder(
+        call,
+        (_, _) -> {
+          throw refusal;
+        });
+  }
 
-/**
- * Commits, and answers an order that ran in the background. {@code replyFactory} runs under the
+  /**
+   * Commits, and answers an order that ran in the background. {@code replyFactory} runs under the
    * lock, so that the reply agrees with its {@code change_sequence}.
    */
   public void finishOrder(Call call, Supplier<Reply.Builder> replyFactory) {
