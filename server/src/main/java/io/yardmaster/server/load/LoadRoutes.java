@@ -1,0 +1,34 @@
+package io.yardmaster.server.load;
+
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.stream.ExpressionBinder;
+import io.yardmaster.ingest.stream.StreamLoader;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.server.http.BasicAuthentication;
+import io.yardmaster.server.http.HttpRoute;
+import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.session.StatementSettings;
+import java.time.ZoneId;
+
+/** Adds all endpoints of this package to a server. */
+public final class LoadRoutes {
+  private LoadRoutes() {}
+
+  public static void addRoutes(
+      HttpRouter router,
+      BasicAuthentication authentication,
+      ClusterContext cluster,
+      LoadService loads,
+      ExpressionBinder binder,
+      SessionManager sessions) {
+    ZoneId timeZone = cluster.settings().get(StatementSettings.TIME_ZONE);
+    new StreamLoadRoutes(cluster, new StreamLoader(cluster.metadata(), loads, binder, timeZone))
+        .addRoutes(router, authentication);
+    new TransactionRoutes(cluster, loads).addRoutes(router, authentication);
+    new ConnectorRoutes(cluster.metadata(), cluster.health()).addRoutes(router, authentication);
+    HttpRoute query = authentication.requireUser(new QueryRoute(sessions));
+    router.addRoute("POST", "/api/query/default_cluster/{db}", query);
+    router.addRoute("POST", "/api/query/internal/{db}", query);
+  }
+}
