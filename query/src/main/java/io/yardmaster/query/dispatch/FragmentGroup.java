@@ -95,7 +95,10 @@ final class FragmentGroup implements Executor {
   }
 
   private void runCheck(Duration delay, Runnable listener) {
-    List.copyOf(fragments).forEach(RemoteFragment::failIfNodeIsDead);
+    // A dead node's part may be finished, so it matters only while a call is unanswered.
+    if (fragments.stream().anyMatch(RemoteFragment::isAwaitingReply)) {
+      List.copyOf(fragments).forEach(RemoteFragment::failIfNodeIsDead);
+    }
     if (!closed) {
       scheduleCheck(Comparators.min(delay.plus(delay.dividedBy(2)), MAX_CHECK_INTERVAL), listener);
       listener.run();

@@ -9,6 +9,7 @@ import io.yardmaster.protocol.CancelQueryRequest;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.FetchPageRequest;
 import io.yardmaster.protocol.FragmentReply;
+import io.yardmaster.protocol.GetCountersRequest;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.Plan;
@@ -39,8 +40,7 @@ final class RemoteFragment {
   private static final long MAX_BUFFER_BYTES = 1 << 20;
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A node that only the master cannot reach gets this long to answer. */
-  private static final Duration DEAD_NODE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration FAILURE_PENALTY = Duration.ofSeconds(1);
 
@@ -51,7 +51,8 @@ final class RemoteFragment {
   private final String address;
   private Consumer<YardmasterException> failureHandler;
   private boolean running;
-  private long lastCallNanos;
+  private boolean awaitingReply;
+  private boolean probing;
 
   RemoteFragment(DispatchServices services, FragmentGroup group, int fragmentId, NodeScan scan) {
     this.services = services;
@@ -129,11 +130,28 @@ final class RemoteFragment {
     }
   }
 
+  boolean isAwaitingReply() {
+    return running && awaitingReply;
+  }
+
+  /** The master's word is confirmed by a call, since it may be the master that is cut off. */
   void failIfNodeIsDead() {
-    if (running
-        && services.eventLoop().nanoTime() - lastCallNanos > DEAD_NODE_TIMEOUT.toNanos()
-        && services.ranking().getRank(scan.nodeId()) == NodeRanking.Rank.DEAD) {
-      failNode("the node does not answer heartbeats");
+    if (!running || probing || services.ranking().getRank(scan.nodeId()) != NodeRanking.Rank.DEAD) {
+      return;
+    }
+    probing = true;
+    Request probe = newRequest().setGetCounters(GetCountersRequest.getDefaultInstance()).build();
+    var _ =
+        services
+            .storageClient()
+            .call(address, Lane.QUERY, probe, PROBE_TIMEOUT)
+            .whenComplete((reply, _) -> group.execute(() -> handleProbeOutcome(reply)));
+  }
+
+  private void handleProbeOutcome(@Nullable Reply reply) {
+    probing = false;
+    if (running && reply == null) {
+      failNode("the node answers neither heartbeats nor calls");
     }
   }
 
@@ -144,7 +162,8 @@ final class RemoteFragment {
   }
 
   private void call(Request.Builder request, Consumer<Page> pageHandler) {
-    lastCallNanos = services.eventLoop().nanoTime();
+    awaitingReply = true;
+
     var _ =
         services
             .storageClient()
@@ -166,6 +185,7 @@ final class RemoteFragment {
     } else {
       Page page = getBody(reply).getPage();
       running = !page.getLast();
+      awaitingReply = false;
       pageHandler.accept(page);
     }
   }

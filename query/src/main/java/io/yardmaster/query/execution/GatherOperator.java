@@ -1,5 +1,7 @@
 package io.yardmaster.query.execution;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a stage when its rows are first needed, and reports how many bytes it has returned. */
 final class GatherOperator implements Operator {
+  private static final int MAX_START_COUNT = 3;
+
   private final List<DataType> types;
   private final Supplier<Operator> stageOpener;
   private final LongConsumer byteCountListener;
@@ -31,10 +35,7 @@ final class GatherOperator implements Operator {
 
   @Override
   public @Nullable Batch readBatch() {
-    if (stage == null) {
-      stage = stageOpener.get();
-    }
-    Batch batch = stage.readBatch();
+    Batch batch = stage == null ? readFirstBatch() : stage.readBatch();
     if (batch != null) {
       byteCount += BatchCodec.getEncodedSize(batch);
       byteCountListener.accept(byteCount);
@@ -46,6 +47,22 @@ final class GatherOperator implements Operator {
   public void close() {
     if (stage != null) {
       stage.close();
+    }
+  }
+
+  /** A stage that has returned nothing can start again, even if the query has returned rows. */
+  private @Nullable Batch readFirstBatch() {
+    for (int startCount = 1; ; startCount++) {
+      Operator started = stageOpener.get();
+      stage = started;
+      try {
+        return started.readBatch();
+      } catch (YardmasterException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || startCount == MAX_START_COUNT) {
+          throw e;
+        }
+        started.close();
+      }
     }
   }
 }

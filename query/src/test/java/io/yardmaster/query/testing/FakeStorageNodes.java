@@ -147,6 +147,9 @@ public final class FakeStorageNodes implements StorageClient {
                   (int) fetch.getPageIndex()))
           .build();
     }
+    if (request.hasGetCounters()) {
+      return reply.build();
+    }
     if (behavior == Behavior.BUSY) {
       return reply.setStatus(Status.BUSY).build();
     }
