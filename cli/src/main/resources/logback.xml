@@ -8,6 +8,7 @@
     </encoder>
   </appender>
   <logger name="io.yardmaster" level="${yardmaster.log.level:-INFO}"/>
+  <logger name="yardmaster" level="INFO"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -1,6 +1,5 @@
 package io.yardmaster.server;
 
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -11,6 +10,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.raft.RaftJournal;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.MetadataStateMachine;
@@ -18,8 +19,28 @@ import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.planner.PlannerSettings;
+import io.yardmaster.planner.QueryPlanner;
+import io.yardmaster.query.QueryExecutor;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
+import io.yardmaster.server.console.ConsoleRoutes;
+import io.yardmaster.server.http.BasicAuthentication;
+import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.server.http.HttpServer;
+import io.yardmaster.server.http.HttpSettings;
+import io.yardmaster.server.load.LoadRoutes;
+import io.yardmaster.server.monitoring.Metrics;
+import io.yardmaster.server.monitoring.MonitoringRoutes;
+import io.yardmaster.server.mysql.MysqlServer;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.security.Authenticator;
+import io.yardmaster.statement.security.SecuritySettings;
+import io.yardmaster.statement.session.StatementSettings;
+import io.yardmaster.statement.write.PlannerExpressionBinder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -36,19 +57,30 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements AutoCloseable {
   /** Every setting that a configuration file may contain. */
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(CoordinatorSettings.ALL, ConsensusSettings.ALL, RpcSettings.ALL, MasterSettings.ALL)
+      Stream.of(
+              CoordinatorSettings.ALL,
+              ConsensusSettings.ALL,
+              RpcSettings.ALL,
+              MasterSettings.ALL,
+              SecuritySettings.ALL,
+              HttpSettings.ALL,
+              IngestSettings.ALL,
+              StatementSettings.ALL,
+              PlannerSettings.ALL,
+              QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();
 
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
 
   private final Settings settings;
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private Coordinator(Settings settings) {
     this.settings = settings;
+    this.registry =
+        addComponent(new Metrics(settings.get(CoordinatorSettings.DATA_DIRECTORY))).getRegistry();
   }
 
   /** Returns once the ports are open, which may be before a master is elected. */
@@ -56,7 +88,7 @@ public final class Coordinator implements AutoCloseable {
     settings.validate(SETTINGS);
     Coordinator coordinator = new Coordinator(settings);
     try {
-      coordinator.joinCluster();
+      coordinator.serveClients(coordinator.joinCluster());
     } catch (RuntimeException e) {
       coordinator.close();
       throw e;
@@ -105,6 +137,34 @@ public final class Coordinator implements AutoCloseable {
             transport,
             transport,
             registry));
+  }
+
+  private void serveClients(ClusterContext cluster) {
+    SqlTextParser parser = new SqlTextParser();
+    QueryPlanner planner = new QueryPlanner(parser, settings, registry);
+    QueryExecutor executor =
+        new DistributedQueryExecutor(cluster, addComponent(new ThreadEventLoop("query-timers")));
+    LoadService loads =
+        new LoadService(cluster, addComponent(new ThreadEventLoop("ingest")), new SecureRandom());
+    Authenticator authenticator = new Authenticator(cluster);
+    SessionManager sessions =
+        new SessionManager(cluster, authenticator, parser, planner, executor, loads);
+
+    HttpRouter router = new HttpRouter();
+    BasicAuthentication authentication = new BasicAuthentication(authenticator);
+    LoadRoutes.addRoutes(
+        router,
+        authentication,
+        cluster,
+        loads,
+        new PlannerExpressionBinder(parser, planner),
+        sessions);
+    MonitoringRoutes.addRoutes(router, cluster, registry);
+    new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
+
+    addComponent(MysqlServer.start(settings, sessions, authenticator, registry));
+    // HTTP opens last, so that its health checks cover the MySQL port too.
+    addComponent(HttpServer.start(settings, router));
   }
 
   private RocksDbStore openHistoryStore() {

@@ -58,8 +58,7 @@ public final class NodeProbe implements AutoCloseable {
   /** Returns the whole reply, which also has the node's epoch and change sequence. */
   public Reply fetchReplicas() throws IOException {
     return sendRead(
-        Request.newBuilder()
-            .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true).setIncludeSchema(true)));
+        Request.newBuilder().setGetReplicas(GetReplicasRequest.newBuilder().setAll(true)));
   }
 
   /** Sends {@code request} under the node's own ids; a refusal throws. */

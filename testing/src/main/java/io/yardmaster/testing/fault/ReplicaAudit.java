@@ -12,6 +12,7 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.FetchPageRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
@@ -138,12 +139,13 @@ public final class ReplicaAudit {
 
   /** Returns, by tablet, a hash that ignores row order. The replicas share a node and a table. */
   private static Long2LongOpenHashMap hashContents(List<Replica> replicas) throws IOException {
-    List<Column> columns = replicas.getFirst().info().getSchema().getColumnsList();
-    List<DataType> types = new ArrayList<>(columns.stream().map(Column::getType).toList());
-    types.add(DataType.newBuilder().setKind(TypeKind.BIGINT).build());
+
     Long2LongOpenHashMap hashes = new Long2LongOpenHashMap();
     long queryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     try (NodeProbe probe = new NodeProbe(replicas.getFirst().node())) {
+      List<Column> columns = fetchColumns(probe, replicas.getFirst().info().getTabletId());
+      List<DataType> types = new ArrayList<>(columns.stream().map(Column::getType).toList());
+      types.add(DataType.newBuilder().setKind(TypeKind.BIGINT).build());
       probe.sendRead(
           Request.newBuilder()
               .setExecuteFragment(
@@ -168,6 +170,22 @@ public final class ReplicaAudit {
       }
     }
     return hashes;
+  }
+
+  private static List<Column> fetchColumns(NodeProbe probe, long tabletId) throws IOException {
+    return probe
+        .sendRead(
+            Request.newBuilder()
+                .setGetReplicas(
+                    GetReplicasRequest.newBuilder().addTabletIds(tabletId).setIncludeSchema(true)))
+        .getGetReplicas()
+        .getReplicasList()
+        .stream()
+        .findFirst()
+        .orElseThrow(
+            () -> new IOException("tablet_id=" + tabletId + " was dropped during the audit"))
+        .getSchema()
+        .getColumnsList();
   }
 
   private static Plan planScan(List<Replica> replicas, List<Column> columns) {

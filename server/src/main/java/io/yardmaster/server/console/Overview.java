@@ -1,0 +1,122 @@
+package io.yardmaster.server.console;
+
+import com.google.common.collect.Maps;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.proto.ClusterStatus;
+import io.yardmaster.master.proto.CoordinatorStatus;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that one refresh of the console shows. */
+record Overview(
+    long timeMillis,
+    long epoch,
+    List<CoordinatorRow> coordinators,
+    List<NodeRow> nodes,
+    List<TableRow> tables,
+    Repair repair) {
+  /** {@code activity} is null if the coordinator did not answer. */
+  record CoordinatorRow(String name, String address, String role, @Nullable Activity activity) {}
+
+  record NodeRow(
+      String address,
+      boolean alive,
+      String error,
+      int replicaCount,
+      int highestRowsetCount,
+      long diskTotalBytes,
+      long diskAvailableBytes) {}
+
+  /** The version counts are sums over the table's partitions. */
+  record TableRow(long id, String name, long visibleVersions, long unpublishedVersions) {}
+
+  record Repair(int pendingTablets, int runningClones, long finishedClones, List<String> alerts) {}
+
+  static Overview collect(ClusterContext cluster, Map<String, Activity> activitiesByAddress) {
+    MetadataImage image = cluster.metadata().getImage();
+    ClusterStatus status = cluster.health().getStatus();
+    RepairStatus repair = status.getRepair();
+    return new Overview(
+        System.currentTimeMillis(),
+        image.epoch(),
+        status.getCoordinatorsList().stream()
+            .map(
+                member ->
+                    new CoordinatorRow(
+                        member.getName(),
+                        member.getRpcAddress(),
+                        getRole(cluster, image, member),
+                        activitiesByAddress.get(member.getRpcAddress())))
+            .toList(),
+        listNodes(image, status),
+        listTables(image),
+        new Repair(
+            repair.getPendingTabletCount(),
+            repair.getRunningCloneCount(),
+            repair.getFinishedCloneCount(),
+            List.copyOf(repair.getAlertsList())));
+  }
+
+  private static String getRole(
+      ClusterContext cluster, MetadataImage image, CoordinatorStatus member) {
+    if (member.getRpcAddress().equals(image.cluster().getMasterAddress())) {
+      return "master";
+    }
+    return cluster.health().getMembership().observers().contains(member.getRpcAddress())
+        ? "observer"
+        : "follower";
+  }
+
+  private static List<NodeRow> listNodes(MetadataImage image, ClusterStatus status) {
+    Map<Long, NodeStatus> statuses = Maps.uniqueIndex(status.getNodesList(), NodeStatus::getNodeId);
+    List<NodeRow> rows = new ArrayList<>();
+    image
+        .nodes()
+        .forEach(
+            (nodeId, node) -> {
+              NodeStatus health = statuses.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
+              rows.add(
+                  new NodeRow(
+                      node.getAddress(),
+                      health.getAlive(),
+                      health.getError(),
+                      health.getReplicaCount(),
+                      health.getHighestRowsetCount(),
+                      health.getDiskTotalBytes(),
+                      health.getDiskAvailableBytes()));
+            });
+    return rows;
+  }
+
+  private static List<TableRow> listTables(MetadataImage image) {
+    Map<Long, List<Partition>> partitionsByTable =
+        image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
+    List<TableRow> rows = new ArrayList<>();
+    for (Database database : image.catalog().listDatabases()) {
+      for (Table table : image.catalog().listTables(database)) {
+        List<Partition> partitions = partitionsByTable.getOrDefault(table.id(), List.of());
+        rows.add(
+            new TableRow(
+                table.id(),
+                database.name() + "." + table.name(),
+                partitions.stream()
+                    .mapToLong(partition -> partition.visibleVersion() - Partition.INITIAL_VERSION)
+                    .sum(),
+                partitions.stream()
+                    .mapToLong(
+                        partition -> partition.committedVersion() - partition.visibleVersion())
+                    .sum()));
+      }
+    }
+    return rows;
+  }
+}

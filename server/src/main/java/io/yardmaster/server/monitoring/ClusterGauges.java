@@ -1,0 +1,73 @@
+package io.yardmaster.server.monitoring;
+
+import io.micrometer.core.instrument.Gauge;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The state of the whole cluster, as this coordinator last heard it from the master. */
+record ClusterGauges(ClusterContext cluster) {
+  void registerGauges() {
+    addGauge("epoch", "Epoch of the current master", () -> getImage().epoch());
+    addGauge("nodes", "Registered storage nodes", () -> getImage().nodes().size());
+    addGauge(
+        "nodes.alive", "Storage nodes that answer heartbeats", () -> streamLiveNodes().count());
+    addGauge(
+        "highest.rowsets",
+        "Highest rowset_count of any replica",
+        () -> streamLiveNodes().mapToInt(NodeStatus::getHighestRowsetCount).max().orElse(0));
+    addGauge(
+        "highest.disk.usage.ratio",
+        "Used share of the fullest storage node's disk",
+        () ->
+            streamLiveNodes()
+                .filter(node -> node.getDiskTotalBytes() > 0)
+                .mapToDouble(
+                    node -> 1 - (double) node.getDiskAvailableBytes() / node.getDiskTotalBytes())
+                .max()
+                .orElse(0));
+    addGauge(
+        "oldest.unpublished.seconds",
+        "Age of the oldest committed transaction that is not visible",
+        this::computeOldestUnpublishedSeconds);
+    addGauge(
+        "repair.pending.tablets",
+        "Tablets that wait for a check or are being repaired",
+        () -> getRepair().getPendingTabletCount());
+    addGauge(
+        "repair.running.clones", "Clones in progress", () -> getRepair().getRunningCloneCount());
+    addGauge("alerts", "Conditions that need an operator", () -> getRepair().getAlertsCount());
+  }
+
+  private double computeOldestUnpublishedSeconds() {
+    long nowMillis = System.currentTimeMillis();
+    return getImage().unfinishedTransactions().values().stream()
+        .map(UnfinishedTransaction::getStatus)
+        .filter(status -> status.getState() == TransactionState.COMMITTED)
+        .mapToDouble(status -> (nowMillis - status.getTimeMillis()) / 1000.0)
+        .reduce(0, Math::max);
+  }
+
+  private MetadataImage getImage() {
+    return cluster.metadata().getImage();
+  }
+
+  private RepairStatus getRepair() {
+    return cluster.health().getStatus().getRepair();
+  }
+
+  private Stream<NodeStatus> streamLiveNodes() {
+    return cluster.health().getStatus().getNodesList().stream().filter(NodeStatus::getAlive);
+  }
+
+  private void addGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder("yardmaster.cluster." + name, value)
+        .description(description)
+        .register(cluster.meterRegistry());
+  }
+}
