@@ -1,6 +1,7 @@
 package io.yardmaster.engine.function;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -14,7 +15,10 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Vector;
-import java.util.Objects;
+import io.yardmaster.engine.vector.VectorBuilder;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +57,8 @@ final class JsonDocuments {
   }
 
   static @Nullable String extractJson(ArgumentRow row) {
-    return Objects.toString(selectValue(row), null);
+    JsonNode value = selectValue(row);
+    return value == null ? null : format(value);
   }
 
   static @Nullable String extractText(ArgumentRow row) {
@@ -61,7 +66,7 @@ final class JsonDocuments {
     if (value == null || value.isNull()) {
       return null;
     }
-    return value.isTextual() ? value.textValue() : value.toString();
+    return value.isTextual() ? value.textValue() : format(value);
   }
 
   static @Nullable String getType(ArgumentRow row) {
@@ -105,14 +110,16 @@ final class JsonDocuments {
   }
 
   static String createArray(Vector[] arguments, int row) {
+    checkArgumentLengths(arguments, row);
     ArrayNode array = NODES.arrayNode();
     for (Vector argument : arguments) {
       array.add(toJson(argument, row));
     }
-    return array.toString();
+    return format(array);
   }
 
   static String createObject(Vector[] arguments, int row) {
+    checkArgumentLengths(arguments, row);
     ObjectNode object = NODES.objectNode();
     for (int index = 0; index < arguments.length; index += 2) {
       if (arguments[index].isNull(row)) {
@@ -121,7 +128,33 @@ final class JsonDocuments {
       }
       object.set(arguments[index].getString(row), toJson(arguments[index + 1], row));
     }
-    return object.toString();
+    return format(object);
+  }
+
+  private static void checkArgumentLengths(Vector[] arguments, int row) {
+    long byteCount = 0;
+    for (Vector argument : arguments) {
+      byteCount += Types.isString(argument.getType()) ? argument.getStringLength(row) : 0;
+    }
+    VectorBuilder.checkStringLength(byteCount);
+  }
+
+  /** Stops at the limit on values, because many paths can select one large value many times. */
+  private static String format(JsonNode value) {
+    StringWriter text =
+        new StringWriter() {
+          @Override
+          public void write(char[] characters, int offset, int length) {
+            VectorBuilder.checkStringLength((long) getBuffer().length() + length);
+            super.write(characters, offset, length);
+          }
+        };
+    try (JsonGenerator generator = MAPPER.createGenerator(text)) {
+      value.serialize(generator, MAPPER.getSerializerProviderInstance());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
   }
 
   /** Returns what the paths in the later arguments select from the document in the first. */
@@ -135,6 +168,7 @@ final class JsonDocuments {
     for (int index = 1; index < row.size(); index++) {
       JsonPath path = new JsonPath(row.getString(index));
       matches.addAll(path.findMatches(document));
+      VectorBuilder.checkStringLength(matches.size());
       selectsArray |= path.hasWildcard();
     }
     return selectsArray && !matches.isEmpty() ? matches : matches.get(0);

@@ -19,6 +19,7 @@ public final class Aggregator implements BlockingOperator.RowCollector {
   private final List<Integer> groupColumns;
   private final List<AggregateCall> calls;
   private final List<DataType> types;
+  private final List<Integer> usedColumns;
   private final KeyTable groups;
 
   /** For each DISTINCT call, the tuples of arguments and group id that it has seen. */
@@ -31,11 +32,13 @@ public final class Aggregator implements BlockingOperator.RowCollector {
     this.groupColumns = groupColumns;
     this.calls = calls;
     types = new ArrayList<>(Types.select(inputTypes, groupColumns));
+    usedColumns = new ArrayList<>(groupColumns);
     groups = new KeyTable(types);
     seenArguments = new KeyTable[calls.size()];
     for (int index = 0; index < calls.size(); index++) {
       AggregateCall call = calls.get(index);
       types.add(call.accumulator().getResultType());
+      usedColumns.addAll(call.arguments());
       if (call.distinct()) {
         seenArguments[index] =
             new KeyTable(
@@ -50,6 +53,11 @@ public final class Aggregator implements BlockingOperator.RowCollector {
   @Override
   public List<DataType> getTypes() {
     return Collections.unmodifiableList(types);
+  }
+
+  @Override
+  public Batch selectStoredColumns(Batch batch) {
+    return batch.selectColumns(usedColumns);
   }
 
   @Override

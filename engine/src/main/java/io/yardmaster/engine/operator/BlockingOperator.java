@@ -11,6 +11,11 @@ public final class BlockingOperator implements Operator {
   public interface RowCollector {
     List<DataType> getTypes();
 
+    /** Returns the columns of {@code batch} whose values {@link #addBatch} may copy. */
+    default Batch selectStoredColumns(Batch batch) {
+      return batch;
+    }
+
     void addBatch(Batch batch);
 
     /** Returns the memory in use, including what {@link #finish} is going to allocate. */
@@ -43,6 +48,7 @@ public final class BlockingOperator implements Operator {
   public @Nullable Batch readBatch() {
     if (collector != null) {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+        memory.reserveStrings(collector.selectStoredColumns(batch));
         collector.addBatch(batch);
         memory.resize(collector.getRetainedBytes());
       }

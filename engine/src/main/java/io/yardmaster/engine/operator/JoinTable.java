@@ -34,6 +34,7 @@ final class JoinTable {
     BatchBuilder builder = new BatchBuilder(right.getTypes());
     IntArrayList keyIds = new IntArrayList();
     for (Batch batch = right.readBatch(); batch != null; batch = right.readBatch()) {
+      memory.reserveStrings(batch);
       builder.appendAll(batch);
       keyIds.addElements(keyIds.size(), keys.addKeys(batch.selectColumns(rightColumns)));
       memory.resize(

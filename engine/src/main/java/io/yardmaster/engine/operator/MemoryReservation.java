@@ -1,5 +1,7 @@
 package io.yardmaster.engine.operator;
 
+import io.yardmaster.engine.vector.Batch;
+
 /** The part of a {@link MemoryPool} that one operator holds. Not thread-safe. */
 public final class MemoryReservation {
   private final MemoryPool pool;
@@ -19,6 +21,18 @@ public final class MemoryReservation {
     }
     reservedBytes = byteCount;
     peakBytes = Math.max(peakBytes, byteCount);
+  }
+
+  /**
+   * Adds what a copy of the strings of {@code batch} takes. This must precede the copy: rows that
+   * share one long string can expand to gigabytes.
+   */
+  public void reserveStrings(Batch batch) {
+    long byteCount = reservedBytes;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      byteCount += batch.getColumn(index).sumStringLengths();
+    }
+    resize(byteCount);
   }
 
   public void release() {

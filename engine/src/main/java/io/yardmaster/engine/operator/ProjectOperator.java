@@ -14,20 +14,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes expressions. It returns smaller batches if they produce long strings. */
 public final class ProjectOperator implements Operator {
+  /** Bounds the memory of a batch that has thousands of columns. */
+  private static final int MAX_VALUE_COUNT = 1 << 19;
+
   private final Operator input;
-  private final List<Expr> expressions;
+
   private final List<DataType> types;
   private final List<Evaluator> evaluators = new ArrayList<>();
+  private final List<Evaluator> calls = new ArrayList<>();
+
+  /** Each expression's index in {@link #calls}, or -1 if it is not a call. */
+  private final int[] callIndexes;
+
   private Batch current = Batch.of(0);
   private int nextRow;
-  private int maxRowCount = Integer.MAX_VALUE;
+  private int maxRowCount;
 
   public ProjectOperator(Operator input, List<Expr> expressions, ExpressionCompiler compiler) {
     this.input = input;
-    this.expressions = List.copyOf(expressions);
+    callIndexes = new int[expressions.size()];
     types = Expr.getTypes(expressions);
     for (Expr expression : expressions) {
+      callIndexes[evaluators.size()] = expression instanceof Call ? calls.size() : -1;
       evaluators.add(compiler.compileBounded(expression, input.getTypes()));
+      if (expression instanceof Call) {
+        calls.add(evaluators.getLast());
+      }
     }
   }
 
@@ -45,7 +57,7 @@ public final class ProjectOperator implements Operator {
       }
       current = batch;
       nextRow = 0;
-      maxRowCount = batch.getRowCount();
+      maxRowCount = Math.ceilDiv(MAX_VALUE_COUNT, types.size() + 1);
     }
     while (true) {
       int rowCount = Math.min(maxRowCount, current.getRowCount() - nextRow);
@@ -69,18 +81,13 @@ public final class ProjectOperator implements Operator {
 
   /** Evaluates calls at once, because they can fail, and the other expressions on first use. */
   private Batch project(Batch batch) {
-    @Nullable Vector[] results = new Vector[evaluators.size()];
-    for (int index = 0; index < results.length; index++) {
-      if (expressions.get(index) instanceof Call) {
-        results[index] = evaluators.get(index).evaluate(batch);
-      }
-    }
+    Vector[] results = Evaluator.evaluateAll(calls, batch);
     return Batch.createLazy(
         batch.getRowCount(),
-        results.length,
-        index -> {
-          Vector result = results[index];
-          return result != null ? result : evaluators.get(index).evaluate(batch);
-        });
+        types.size(),
+        index ->
+            callIndexes[index] >= 0
+                ? results[callIndexes[index]]
+                : evaluators.get(index).evaluate(batch));
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a {@link Plan}. It returns no empty batch. Opening and reading recurse over the
- * depth of the plan and its expressions, which at the protocol's limits takes up to 2 MiB of stack.
+ * depth of the plan and its expressions.
  */
 public final class PlanExecution implements Operator {
   private final List<PlanNodeOperator> nodes;

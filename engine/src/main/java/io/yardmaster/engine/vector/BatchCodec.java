@@ -33,7 +33,7 @@ public final class BatchCodec {
   public static ColumnVector encodeColumn(Vector column) {
     ColumnVector.Builder encoded = ColumnVector.newBuilder().setValidity(encodeValidity(column));
     if (column.kind == TypeKind.STRING) {
-      byte[] values = new byte[Math.toIntExact(sumStringLengths(column))];
+      byte[] values = new byte[Math.toIntExact(column.sumStringLengths())];
       byte[] offsets = new byte[(column.size + 1) * Integer.BYTES];
       int end = 0;
       for (int row = 0; row < column.size; row++) {
@@ -66,7 +66,7 @@ public final class BatchCodec {
       byteCount += column.mayHaveNulls() ? Math.ceilDiv(rowCount, Byte.SIZE) : 0;
       byteCount +=
           column.kind == TypeKind.STRING
-              ? rowCount * Integer.BYTES + sumStringLengths(column)
+              ? rowCount * Integer.BYTES + column.sumStringLengths()
               : rowCount * Types.getEncodedWidth(column.type);
     }
     return byteCount;
@@ -172,13 +172,5 @@ public final class BatchCodec {
       }
     }
     return hasNull ? UnsafeByteOperations.unsafeWrap(validity) : ByteString.EMPTY;
-  }
-
-  private static long sumStringLengths(Vector column) {
-    long byteCount = 0;
-    for (int row = 0; row < column.size; row++) {
-      byteCount += column.getStringLength(row);
-    }
-    return byteCount;
   }
 }

@@ -183,6 +183,15 @@ public abstract sealed class ReadableVector permits Vector, VectorBuilder {
         + bytes.length;
   }
 
+  /** Returns the bytes that a copy of the strings would take, or 0 for another type. */
+  public final long sumStringLengths() {
+    long byteCount = 0;
+    for (int row = 0; kind == TypeKind.STRING && row < size; row++) {
+      byteCount += getStringLength(row);
+    }
+    return byteCount;
+  }
+
   final boolean isFloatingPoint() {
     return kind == TypeKind.DOUBLE || kind == TypeKind.FLOAT;
   }
