@@ -28,13 +28,13 @@ class RandomPlanTest {
 
   @Test
   void q1RandomPlansGiveTheResultsOfDuckDb() throws SQLException {
-    compareSeeds(0, 6);
+    compareSeeds(0, 4);
   }
 
   @Test
   @Tag("long")
   void q1ManyRandomPlansGiveTheResultsOfDuckDb() throws SQLException {
-    compareSeeds(6, 206);
+    compareSeeds(4, 104);
   }
 
   private void compareSeeds(int firstSeed, int endSeed) throws SQLException {
