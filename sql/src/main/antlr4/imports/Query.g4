@@ -108,9 +108,7 @@ primary
   | 'EXISTS' '(' query ')'                                                       #existsSubquery
   | 'CASE' subject=expression? whenClause+ ('ELSE' otherwise=expression)? 'END'  #caseExpression
   | 'INTERVAL' operand unit=identifier                                           #intervalValue
-  | 'CAST' '(' expression 'AS' castType ')'                                      #cast
-  | 'CONVERT' '(' expression ',' castType ')'                                    #cast
-  | 'CONVERT' '(' expression 'USING' identifier ')'                              #convertCharset
+  | 'CONVERT' '(' expression (',' castType | 'USING' identifier) ')'             #convert
   | 'EXTRACT' '(' unit=identifier 'FROM' expression ')'                          #extract
   | 'POSITION' '(' operand 'IN' operand ')'                                      #position
   | 'TRIM' '(' side=('BOTH' | 'LEADING' | 'TRAILING') removed=expression? 'FROM' source=expression ')'
@@ -133,10 +131,11 @@ niladicFunction
   : 'CURRENT_DATE' | 'CURRENT_TIME' | 'CURRENT_TIMESTAMP' | 'CURRENT_USER' | 'LOCALTIME' | 'LOCALTIMESTAMP'
   ;
 
-// FROM and FOR belong to SUBSTRING and TRIM, and ORDER BY and SEPARATOR to GROUP_CONCAT.
+// AS belongs to CAST, FROM and FOR to SUBSTRING and TRIM, and the rest to GROUP_CONCAT. With rules
+// of their own, the parser would have to look past the first argument to choose one.
 functionArguments
   : '*'
-  | setQuantifier? expressionList ('FROM' from=expression ('FOR' length=expression)?)?
+  | setQuantifier? expressionList ('AS' castType | 'FROM' from=expression ('FOR' length=expression)?)?
     orderBy? ('SEPARATOR' separator=expression)?
   ;
 

@@ -254,17 +254,18 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
         queries.buildNested(1, () -> visit(context.operand())), decodeLowerCase(context.unit));
   }
 
-  @Override
-  public SqlExpression visitCast(SqlParser.CastContext context) {
-    SqlParser.CastTypeContext type = context.castType();
+  private static SqlExpression buildCast(SqlExpression operand, SqlParser.CastTypeContext type) {
     return new Cast(
-        visit(context.expression()),
+        operand,
         decodeKeyword(type.start),
         type.INTEGER_LITERAL().stream().map(node -> Syntax.decodeInt(node.getSymbol())).toList());
   }
 
   @Override
-  public SqlExpression visitConvertCharset(SqlParser.ConvertCharsetContext context) {
+  public SqlExpression visitConvert(SqlParser.ConvertContext context) {
+    if (context.castType() != null) {
+      return buildCast(visit(context.expression()), context.castType());
+    }
     String charset = decodeLowerCase(context.identifier());
     if (!charset.startsWith("utf8")) {
       throw Syntax.createUnsupportedError("Character set " + charset);
@@ -298,10 +299,19 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
   public SqlExpression visitFunctionCall(SqlParser.FunctionCallContext context) {
     SqlParser.IdentifierContext identifier = context.functionName().identifier();
     String name = identifier == null ? decodeKeyword(context.start) : decodeLowerCase(identifier);
-    Call call = buildFunctionCall(name, context.functionArguments());
-    return context.window() == null && context.identifier() == null
-        ? call
-        : new SqlExpression.WindowCall(call, WindowTreeBuilder.buildWindow(context, queries));
+    SqlParser.FunctionArgumentsContext arguments = context.functionArguments();
+    Call call = buildFunctionCall(name, arguments);
+    boolean hasWindow = context.window() != null || context.identifier() != null;
+    if (arguments != null && arguments.castType() != null) {
+      SqlExpression operand = call.arguments().getFirst();
+      if (hasWindow || !call.equals(new Call("cast", operand))) {
+        throw Syntax.createSyntaxError(context.start, "expected CAST(expression AS type)");
+      }
+      return buildCast(operand, arguments.castType());
+    }
+    return hasWindow
+        ? new SqlExpression.WindowCall(call, WindowTreeBuilder.buildWindow(context, queries))
+        : call;
   }
 
   private Call buildFunctionCall(

@@ -2,6 +2,7 @@ package io.yardmaster.sql;
 
 import io.yardmaster.sql.grammar.SqlParser;
 import java.util.Arrays;
+import org.antlr.v4.runtime.atn.ATNConfigSet;
 import org.antlr.v4.runtime.atn.ParserATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.dfa.DFA;
@@ -21,7 +22,26 @@ final class PredictionCache {
       current = new Generation();
       generation = current;
     }
-    return new ParserATNSimulator(parser, SqlParser._ATN, current.automata, current.contexts);
+    return new LimitedSimulator(parser, current);
+  }
+
+  /**
+   * Bounds the look-ahead that the cache cannot answer. After {@code ((SELECT}, the parser must
+   * look past the whole subquery, and each nesting level there makes the next step slower.
+   */
+  private static final class LimitedSimulator extends ParserATNSimulator {
+    private int stepCount;
+
+    LimitedSimulator(SqlParser parser, Generation generation) {
+      super(parser, SqlParser._ATN, generation.automata, generation.contexts);
+    }
+
+    @Override
+    protected ATNConfigSet computeReachSet(
+        ATNConfigSet closure, int tokenType, boolean fullContext) {
+      SqlLimits.checkLimit("the parser's look-ahead", ++stepCount, SqlLimits.MAX_LOOK_AHEAD_STEPS);
+      return super.computeReachSet(closure, tokenType, fullContext);
+    }
   }
 
   private static final class Generation {

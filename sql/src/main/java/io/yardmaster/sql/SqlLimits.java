@@ -19,6 +19,9 @@ public final class SqlLimits {
 
   public static final int MAX_GROUPING_SETS = 64;
 
+  /** Distinct look-ahead situations. A repeated one, as in a long list, counts once. */
+  static final int MAX_LOOK_AHEAD_STEPS = 10_000;
+
   private SqlLimits() {}
 
   /** Refuses the statement if {@code actual} exceeds {@code limit}. */

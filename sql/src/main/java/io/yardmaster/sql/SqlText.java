@@ -120,7 +120,9 @@ public final class SqlText {
       end = getEnd(index);
       SqlExpression.Argument argument = decodeArgument(tokens.get(index));
       if (argument != null) {
-        segments.add(getText(segmentStart, getStart(index)));
+        // The marker stays in the text: ORDER BY ? sorts by a value, but ORDER BY 1 by a column.
+        boolean isParameter = argument instanceof SqlExpression.Parameter;
+        segments.add(getText(segmentStart, isParameter ? end : getStart(index)));
         arguments.add(argument);
         segmentStart = end;
       }

@@ -21,6 +21,8 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
  */
 public final class SqlTextParser {
   private static final int RIGHT_PARENTHESIS = SqlText.findTokenType(")");
+  private static final int CASE = SqlText.findTokenType("CASE");
+  private static final int END = SqlText.findTokenType("END");
 
   /** A level of nesting takes at most this many rule invocations. */
   private static final int RULES_PER_NESTING_LEVEL = 16;
@@ -38,7 +40,7 @@ public final class SqlTextParser {
 
   /** Parses {@code text} with {@code rule}, which must end in EOF. */
   public <T extends ParserRuleContext> T parse(SqlText text, Function<SqlParser, T> rule) {
-    checkParenthesisDepth(text);
+    checkNestingDepth(text);
     try {
       return rule.apply(createParser(text, PredictionMode.SLL));
     } catch (ParseCancellationException _) {
@@ -54,13 +56,13 @@ public final class SqlTextParser {
     }
   }
 
-  /** Runs before the parser, whose look-ahead is quadratic in the depth of parentheses. */
-  private static void checkParenthesisDepth(SqlText text) {
+  /** Runs before the parser, whose look-ahead is quadratic in the nesting depth. */
+  private static void checkNestingDepth(SqlText text) {
     int depth = 0;
     for (Token token : text.tokens()) {
-      if (token.getType() == SqlText.LEFT_PARENTHESIS) {
+      if (token.getType() == SqlText.LEFT_PARENTHESIS || token.getType() == CASE) {
         SqlLimits.checkLimit("the nesting depth", ++depth, SqlLimits.MAX_NESTING_DEPTH);
-      } else if (token.getType() == RIGHT_PARENTHESIS && depth > 0) {
+      } else if ((token.getType() == RIGHT_PARENTHESIS || token.getType() == END) && depth > 0) {
         depth--;
       }
     }
@@ -90,7 +92,7 @@ public final class SqlTextParser {
     };
   }
 
-  /** Bounds the recursion that needs no parentheses: CASE, NOT, INTERVAL and signs. */
+  /** Bounds the recursion that needs no parentheses, such as that of NOT, INTERVAL and signs. */
   private static final class DepthLimitedParser extends SqlParser {
     private int depth;
 

@@ -1,6 +1,8 @@
 package io.yardmaster.planner.algebra;
 
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.WindowCall;
 import io.yardmaster.protocol.DataType;
@@ -55,20 +57,26 @@ public final class EngineOperators {
 
     final String function;
 
-    ScalarOperator(String function, DataType type) {
+    private final boolean propagatesNull;
+
+    ScalarOperator(Expr.Call call) {
       super(
-          function + ":" + Types.format(type),
+          call.function() + ":" + Types.format(call.type()),
           SqlKind.OTHER_FUNCTION,
-          ReturnTypes.explicit(TypeConverter.toCalcite(type)),
+          ReturnTypes.explicit(TypeConverter.toCalcite(call.type())),
           null,
           null,
           SqlFunctionCategory.USER_DEFINED_FUNCTION);
-      this.function = function;
+      function = call.function();
+      propagatesNull =
+          NULL_PROPAGATING.contains(function)
+              || (function.equals("in")
+                  && call.arguments().stream().skip(1).noneMatch(Expressions::hasColumns));
     }
 
     @Override
     public Supplier<Strong.Policy> getStrongPolicyInference() {
-      return () -> NULL_PROPAGATING.contains(function) ? Strong.Policy.ANY : Strong.Policy.AS_IS;
+      return () -> propagatesNull ? Strong.Policy.ANY : Strong.Policy.AS_IS;
     }
   }
 

@@ -73,7 +73,7 @@ public final class ExpressionConverter {
     if (expression instanceof Expr.Call call && Expressions.hasColumns(call)) {
       SqlOperator operator = STANDARD_OPERATORS.get(call.function());
       if (operator == null) {
-        operator = new EngineOperators.ScalarOperator(call.function(), call.type());
+        operator = new EngineOperators.ScalarOperator(call);
       }
       List<RexNode> operands = toCalcite(call.arguments());
       boolean isAssociative = operator.kind == SqlKind.AND || operator.kind == SqlKind.OR;

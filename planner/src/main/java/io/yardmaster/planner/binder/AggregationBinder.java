@@ -15,6 +15,7 @@ import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.AggregateResolver;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
@@ -68,6 +69,10 @@ final class AggregationBinder {
     }
     firstAggregateColumn = keys.getExpressions().size() + (groupingSets.size() > 1 ? 1 : 0);
     List<Expr> values = calls.stream().map(call -> bindCall((SqlExpression.Call) call)).toList();
+    if (aggregateColumns.isEmpty() && groupingSets.contains(Set.<Integer>of())) {
+      // Calcite does not allow an operator without columns.
+      var _ = addAggregate(new AggregateExpression(AggregateCall.Kind.COUNT));
+    }
     PlanLimits.checkColumnCount(firstAggregateColumn + aggregateColumns.size());
 
     RelNode grouped =

@@ -3,8 +3,10 @@ package io.yardmaster.planner.optimizer;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.Set;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
 import org.apache.calcite.tools.RelBuilder;
@@ -41,6 +43,25 @@ public final class ColumnPruner extends RelFieldTrimmer {
   public TrimResult trimFields(
       Join join, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
     return dropUnusedColumns(super.trimFields(join, usedColumns, extraFields), usedColumns);
+  }
+
+  @Override
+  public TrimResult trimFields(
+      SetOp union, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return super.trimFields(union, keepAtLeastOne(usedColumns), extraFields);
+  }
+
+  @Override
+  public TrimResult trimFields(
+      Aggregate aggregate, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return super.trimFields(aggregate, keepAtLeastOne(usedColumns), extraFields);
+  }
+
+  /**
+   * Without a used column, Calcite fails on a union and adds a COUNT of its own to an aggregate.
+   */
+  private static ImmutableBitSet keepAtLeastOne(ImmutableBitSet usedColumns) {
+    return usedColumns.isEmpty() ? ImmutableBitSet.of(0) : usedColumns;
   }
 
   private TrimResult dropUnusedColumns(TrimResult trimmed, ImmutableBitSet usedColumns) {
