@@ -1,26 +1,49 @@
 package io.yardmaster.acceptance;
 
-import java.util.concurrent.Executors;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The dependency rules of docs/architecture.md. Maven alone would allow every transitive use. */
 class ArchitectureTest {
   private static final List<String> MODULES =
-      List.of("protocol", "engine", "storage-node", "common", "rpc", "consensus", "metadata", "master", "ingest", "sql", "planner", "query", "statement", "server");
+      List.of(
+          "protocol",
+          "engine",
+          "storage-node",
+          "common",
+          "rpc",
+          "consensus",
+          "metadata",
+          "master",
+          "ingest",
+          "sql",
+          "planner",
+          "query",
+          "statement",
+          "server");
   private static final JavaClasses CLASSES =
-      new ClassFileImporter().importPaths(MODULES.stream().map(module -> Path.of(System.getProperty("yardmaster.root"), module, "target", "classes")).toList());
+      new ClassFileImporter()
+          .importPaths(
+              MODULES.stream()
+                  .map(
+                      module ->
+                          Path.of(
+                              System.getProperty("yardmaster.root"), module, "target", "classes"))
+                  .toList());
 
   @ParameterizedTest
-  @CsvSource(textBlock = """
+  @CsvSource(
+      textBlock =
+          """
       protocol,     ''
       engine,       protocol
       storage-node, protocol engine
@@ -38,24 +61,52 @@ class ArchitectureTest {
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));
-    String[] forbiddenPackages = MODULES.stream().filter(other -> !allowed.contains(other)).map(ArchitectureTest::getPackagePattern).toArray(String[]::new);
+    String[] forbiddenPackages =
+        MODULES.stream()
+            .filter(other -> !allowed.contains(other))
+            .map(ArchitectureTest::getPackagePattern)
+            .toArray(String[]::new);
 
-    noClasses().that().resideInAPackage(getPackagePattern(module)).should().dependOnClassesThat().resideInAnyPackage(forbiddenPackages).check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage(getPackagePattern(module))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(forbiddenPackages)
+        .check(CLASSES);
   }
 
   @ParameterizedTest
-  @CsvSource({"com.alipay.., consensus", "org.apache.calcite.., planner", "io.yardmaster.master.repair.., master", "io.yardmaster.master.transaction.., master"})
+  @CsvSource({
+    "com.alipay.., consensus",
+    "org.apache.calcite.., planner",
+    "io.yardmaster.master.repair.., master",
+    "io.yardmaster.master.transaction.., master"
+  })
   void confinesPackageToOneModule(String packagePattern, String module) {
-    noClasses().that().resideOutsideOfPackage(getPackagePattern(module)).should().dependOnClassesThat().resideInAPackage(packagePattern).check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(getPackagePattern(module))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(packagePattern)
+        .check(CLASSES);
   }
 
   @Test
   void keepsMasterAndReplayOffSystemClockAndThreads() {
-    noClasses().that().resideInAnyPackage(getPackagePattern("master"), getPackagePattern("metadata"))
-        .should().callMethod(System.class, "nanoTime")
-        .orShould().callMethod(System.class, "currentTimeMillis")
-        .orShould().callMethod(Instant.class, "now")
-        .orShould().dependOnClassesThat().belongToAnyOf(Thread.class, Executors.class)
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackagePattern("master"), getPackagePattern("metadata"))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, Executors.class)
         .check(CLASSES);
   }
 

@@ -12,7 +12,6 @@ import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.CoordinatorHeartbeat;
 import io.yardmaster.master.client.LocalMetadataView;
 import io.yardmaster.master.client.MasterChannel;
-import io.yardmaster.master.client.MasterClient;
 import io.yardmaster.master.client.MasterMethods;
 import io.yardmaster.master.client.RemoteMasterClient;
 import io.yardmaster.master.term.MasterEnvironment;
@@ -73,13 +72,14 @@ public final class Master implements LeadershipListener {
     CoordinatorHeartbeat heartbeat =
         new CoordinatorHeartbeat(settings, channel, metadata, environment.storageClient());
     heartbeat.start();
-    MasterClient client =
+    RemoteMasterClient client =
         new RemoteMasterClient(
             settings.get(CoordinatorSettings.RPC_ADDRESS),
             channel,
             metadata,
             loop,
             environment.random());
+    client.openIdBlock();
     return new ClusterContext(
         settings,
         environment.meterRegistry(),

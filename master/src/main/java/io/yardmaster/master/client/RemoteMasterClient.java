@@ -50,6 +50,17 @@ public final class RemoteMasterClient implements MasterClient {
     txnIdAllocator = new TxnIdAllocator(ownAddress, metadata, this::execute);
   }
 
+  /** Closes the block of this coordinator's previous process, which aborts its unfinished loads. */
+  public void openIdBlock() {
+    allocateTxnId()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                loop.schedule(ATTEMPT_TIMEOUT, this::openIdBlock);
+              }
+            });
+  }
+
   @Override
   public CompletableFuture<Outcome> execute(Command command) {
     byte[] requestId = new byte[16];
