@@ -67,6 +67,10 @@ public final class PartitionIndex {
 
   /** Returns the last range partition that starts below the upper bound of {@code definition}. */
   public Optional<Entry> findLastStartingBelow(PartitionDefinition definition) {
+    if (entriesByKey.isEmpty()) {
+      // Unlike TreeMap's, this map's lastEntry throws instead of returning null.
+      return Optional.empty();
+    }
     return Optional.ofNullable(
             definition.hasUpperBound()
                 ? entriesByKey.lowerEntry(definition.getUpperBound())

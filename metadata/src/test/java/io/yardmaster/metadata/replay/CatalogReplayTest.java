@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.protocol.Literal;
@@ -31,6 +32,28 @@ class CatalogReplayTest extends ReplayTestBase {
             Stream.of(nullKey, createKey(9), createKey(10), createKey(20))
                 .map(key -> index.findByKey(key).map(PartitionIndex.Entry::name).orElse("none")))
         .containsExactly("p10", "p10", "p20", "none");
+  }
+
+  @Test
+  void routesEveryRowOfUnpartitionedTableToItsPartition() {
+    Outcome outcome =
+        execute(
+            Command.newBuilder()
+                .setCreateTable(
+                    Command.CreateTable.newBuilder()
+                        .setDatabase("freight")
+                        .setName("hubs")
+                        .addPartitions(PartitionDefinition.newBuilder().setName("hubs"))),
+            1);
+
+    assertThat(
+            image
+                .catalog()
+                .getTable("freight", "hubs")
+                .partitions()
+                .findByKey(PartitionKey.getDefaultInstance()))
+        .map(PartitionIndex.Entry::id)
+        .contains(outcome.getPartitionIds(0));
   }
 
   @Test
