@@ -70,7 +70,7 @@ public final class ExpressionCompiler {
   }
 
   public RowFilter compileFilter(Expr predicate, List<DataType> inputTypes) {
-    List<Evaluator> conjuncts = new ArrayList<>();
+    List<Conjunct> conjuncts = new ArrayList<>();
     compileConjuncts(predicate, inputTypes, conjuncts);
     return new RowFilter(conjuncts);
   }
@@ -81,13 +81,13 @@ public final class ExpressionCompiler {
         expression.type(), compile(expression, List.of()).evaluate(Batch.of(1)).getObject(0));
   }
 
-  private void compileConjuncts(Expr predicate, List<DataType> inputTypes, List<Evaluator> output) {
+  private void compileConjuncts(Expr predicate, List<DataType> inputTypes, List<Conjunct> output) {
     if (predicate instanceof Call call && functions.resolveCall(call).name().equals("and")) {
       for (Expr argument : call.arguments()) {
         compileConjuncts(argument, inputTypes, output);
       }
     } else {
-      output.add(compilePredicate(predicate, inputTypes));
+      output.add(new Conjunct(predicate, compilePredicate(predicate, inputTypes)));
     }
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
  * A compiled predicate. Each conjunct sees only the rows that passed the earlier ones. Thread-safe.
  */
 public final class RowFilter {
-  private final List<Evaluator> conjuncts;
+  private final List<Conjunct> conjuncts;
 
-  RowFilter(List<Evaluator> conjuncts) {
+  RowFilter(List<Conjunct> conjuncts) {
     this.conjuncts = conjuncts;
   }
 
@@ -25,19 +25,8 @@ public final class RowFilter {
     int[] rows = Batch.createRowRange(0, batch.getRowCount());
     int count = rows.length;
     for (int index = 0; index < conjuncts.size() && count > 0; index++) {
-      long[] results = conjuncts.get(index).evaluate(batch.retainRows(rows, count)).getSlots();
-      count = removeRejectedRows(rows, count, results);
+      count = conjuncts.get(index).retainRows(batch, rows, count);
     }
     return count == rows.length ? rows : Arrays.copyOf(rows, count);
-  }
-
-  /** Adds each result, 0 or 1, instead of branching on it, which would be unpredictable. */
-  private static int removeRejectedRows(int[] rows, int count, long[] results) {
-    int keptCount = 0;
-    for (int index = 0; index < count; index++) {
-      rows[keptCount] = rows[index];
-      keptCount += (int) results[index];
-    }
-    return keptCount;
   }
 }

@@ -2,6 +2,8 @@ package io.yardmaster.engine.vector;
 
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.TypeKind;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Decodes the three buffers of a {@link ColumnVector} that are known to be valid, wherever they lie
@@ -69,11 +71,11 @@ public final class ColumnDecoder {
           slots[start + index] = LittleEndian.readInt(data, offset + index * 4);
         }
       }
-      default -> {
-        for (int index = 0; index < count; index++) {
-          slots[start + index] = LittleEndian.readLong(data, offset + index * 8);
-        }
-      }
+      default ->
+          ByteBuffer.wrap(data, offset, count * Long.BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .asLongBuffer()
+              .get(slots, start, count);
     }
     output.size += count;
     if (output.kind == TypeKind.FLOAT) {

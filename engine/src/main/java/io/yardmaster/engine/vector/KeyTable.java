@@ -14,6 +14,8 @@ public final class KeyTable {
   /** The id of a key that is not in the table. */
   public static final int ABSENT = -1;
 
+  private static final int WRONG_GUESS = -2;
+
   /** 2^64 divided by the golden ratio. */
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -66,19 +68,74 @@ public final class KeyTable {
       columns[index] = batch.getColumn(index);
       mixColumn(hashes, columns[index]);
     }
+    // Short loops over one column settle nearly all rows. Only new keys and collisions remain.
+    guessIds(hashes, ids);
+    for (int index = 0; index < columns.length; index++) {
+      rejectUnequalGuesses(columns[index], keyColumns[index], ids);
+    }
     for (int row = 0; row < ids.length; row++) {
-      int hash = (int) ((hashes[row] * MULTIPLIER) >>> 32);
-      int mask = entries.length - 1;
-      int position = hash & mask;
-      long entry = entries[position];
-      while (entry != 0
-          && !((int) (entry >>> 32) == hash && isEqualKey((int) entry - 1, columns, row))) {
-        position = (position + 1) & mask;
-        entry = entries[position];
+      if (ids[row] == WRONG_GUESS || (add && ids[row] == ABSENT)) {
+        ids[row] = lookUpKey(batch, columns, row, finishHash(hashes[row]), add);
       }
-      ids[row] = entry == 0 && add ? insertKey(batch, row, hash, position) : (int) entry - 1;
     }
     return ids;
+  }
+
+  /** Gives each row the id of the first key that has its hash, or {@link #ABSENT}. */
+  private void guessIds(long[] hashes, int[] ids) {
+    long[] table = entries;
+    int mask = table.length - 1;
+    for (int row = 0; row < ids.length; row++) {
+      int hash = finishHash(hashes[row]);
+      int position = hash & mask;
+      long entry = table[position];
+      while (entry != 0 && (int) (entry >>> 32) != hash) {
+        position = (position + 1) & mask;
+        entry = table[position];
+      }
+      ids[row] = (int) entry - 1;
+    }
+  }
+
+  private static void rejectUnequalGuesses(Vector column, ReadableVector keyColumn, int[] ids) {
+    if (column.mayHaveNulls() || keyColumn.mayHaveNulls()) {
+      for (int row = 0; row < ids.length; row++) {
+        if (ids[row] >= 0 && column.isNull(row) != keyColumn.isNull(ids[row])) {
+          ids[row] = WRONG_GUESS;
+        }
+      }
+    }
+    if (column.hasIntegerSlots() && keyColumn.hasIntegerSlots()) {
+      for (int row = 0; row < ids.length; row++) {
+        if (ids[row] >= 0 && column.slots[row] != keyColumn.slots[ids[row]]) {
+          ids[row] = WRONG_GUESS;
+        }
+      }
+    } else if (column.kind == TypeKind.STRING) {
+      for (int row = 0; row < ids.length; row++) {
+        if (ids[row] >= 0 && !column.isEqualString(row, keyColumn, ids[row])) {
+          ids[row] = WRONG_GUESS;
+        }
+      }
+    } else {
+      for (int row = 0; row < ids.length; row++) {
+        if (ids[row] >= 0 && !column.isEqual(row, keyColumn, ids[row])) {
+          ids[row] = WRONG_GUESS;
+        }
+      }
+    }
+  }
+
+  private int lookUpKey(Batch batch, Vector[] columns, int row, int hash, boolean add) {
+    int mask = entries.length - 1;
+    int position = hash & mask;
+    for (; entries[position] != 0; position = (position + 1) & mask) {
+      int id = (int) entries[position] - 1;
+      if ((int) (entries[position] >>> 32) == hash && isEqualKey(id, columns, row)) {
+        return id;
+      }
+    }
+    return add ? insertKey(batch, row, hash, position) : ABSENT;
   }
 
   private boolean isEqualKey(int id, Vector[] columns, int row) {
@@ -119,14 +176,7 @@ public final class KeyTable {
   /** NULL hashes like zero or the empty string, and a DECIMAL by its low word. */
   private static void mixColumn(long[] hashes, Vector column) {
     if (column.kind == TypeKind.STRING) {
-      for (int row = 0; row < hashes.length; row++) {
-        hashes[row] =
-            mixBytes(
-                hashes[row],
-                column.bytes,
-                column.getStringOffset(row),
-                column.getStringLength(row));
-      }
+      mixStrings(hashes, column.slots, column.bytes);
     } else if (column.isFloatingPoint()) {
       for (int row = 0; row < hashes.length; row++) {
         hashes[row] = mixWord(hashes[row], Long.reverseBytes(column.getNormalizedSlot(row)));
@@ -139,18 +189,20 @@ public final class KeyTable {
     }
   }
 
-  private static long mixBytes(long initialHash, byte[] bytes, int offset, int length) {
-    long hash = initialHash;
-    int end = offset + length;
-    int position = offset;
-    for (; position <= end - Long.BYTES; position += Long.BYTES) {
-      hash = mixWord(hash, LittleEndian.readLong(bytes, position));
+  private static void mixStrings(long[] hashes, long[] slots, byte[] bytes) {
+    for (int row = 0; row < hashes.length; row++) {
+      int position = (int) (slots[row] >>> 32);
+      int remaining = (int) slots[row];
+      long hash = hashes[row] + remaining * MULTIPLIER;
+      for (; remaining >= Long.BYTES; remaining -= Long.BYTES, position += Long.BYTES) {
+        hash = mixWord(hash, LittleEndian.readLong(bytes, position));
+      }
+      hashes[row] = mixWord(hash, LittleEndian.readPartialLong(bytes, position, remaining));
     }
-    long tail = length;
-    for (; position < end; position++) {
-      tail = (tail << Byte.SIZE) | (bytes[position] & 0xFF);
-    }
-    return mixWord(hash, tail);
+  }
+
+  private static int finishHash(long hash) {
+    return (int) ((hash * MULTIPLIER) >>> 32);
   }
 
   private static long mixWord(long hash, long word) {

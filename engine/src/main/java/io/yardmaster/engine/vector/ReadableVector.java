@@ -205,22 +205,23 @@ public abstract sealed class ReadableVector permits Vector, VectorBuilder {
     return ((long) offset << 32) | length;
   }
 
-  private boolean isEqualString(int row, ReadableVector other, int otherRow) {
+  /** Compares eight bytes at a time: for short keys, {@link Arrays#equals} costs more in checks. */
+  final boolean isEqualString(int row, ReadableVector other, int otherRow) {
     int length = getStringLength(row);
     if (length != other.getStringLength(otherRow)) {
       return false;
     }
-    if (length > 2 * Long.BYTES) {
-      return compareValues(row, other, otherRow) == 0;
-    }
-    // For short keys the range checks of Arrays cost more than this loop.
-    int start = getStringOffset(row);
-    int otherStart = other.getStringOffset(otherRow);
-    for (int index = 0; index < length; index++) {
-      if (bytes[start + index] != other.bytes[otherStart + index]) {
+    int position = getStringOffset(row);
+    int otherPosition = other.getStringOffset(otherRow);
+    for (; length >= Long.BYTES; length -= Long.BYTES) {
+      if (LittleEndian.readLong(bytes, position)
+          != LittleEndian.readLong(other.bytes, otherPosition)) {
         return false;
       }
+      position += Long.BYTES;
+      otherPosition += Long.BYTES;
     }
-    return true;
+    return LittleEndian.readPartialLong(bytes, position, length)
+        == LittleEndian.readPartialLong(other.bytes, otherPosition, length);
   }
 }

@@ -74,6 +74,25 @@ class FunctionPropertiesTest {
   }
 
   @Test
+  void filtersLikeTheComparisonFunctions() {
+    List<String> names =
+        List.of("equal", "not_equal", "less", "less_or_equal", "greater", "greater_or_equal");
+    for (int attempt = 0; attempt < 20_000; attempt++) {
+      DataType type = random.drawElement(TYPES);
+      Batch rows = Batch.of(4, random.drawVector(type, 4));
+      Expr predicate =
+          REGISTRY.createCall(
+              random.drawElement(names),
+              new ColumnReference(0, type),
+              new Constant(type, random.drawValue(type)));
+      Vector results = COMPILER.compile(predicate, List.of(type)).evaluate(rows);
+
+      assertThat(COMPILER.compileFilter(predicate, List.of(type)).findRows(rows))
+          .isEqualTo(IntStream.range(0, 4).filter(results::getBoolean).toArray());
+    }
+  }
+
+  @Test
   void computesDecimalsLikeBigDecimal() {
     List<DataType> types = TYPES.stream().filter(Types::isDecimal).toList();
     Map<String, BinaryOperator<BigDecimal>> operations =
