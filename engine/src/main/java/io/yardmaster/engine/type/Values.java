@@ -115,13 +115,6 @@ public final class Values {
     };
   }
 
-  /** Compares two literals of {@code type} in the protocol's order. NULL is lowest. */
-  public static int compareLiterals(Literal left, Literal right, DataType type) {
-    return left.hasIntegerValue() && right.hasIntegerValue()
-        ? Long.compare(left.getIntegerValue(), right.getIntegerValue())
-        : compare(fromLiteral(left, type), fromLiteral(right, type));
-  }
-
   /** Compares by rule Q6: -0 equals 0, and NaN equals NaN and is highest. */
   public static int compareDoubles(double left, double right) {
     return left == right ? 0 : Double.compare(left, right);

@@ -106,12 +106,6 @@ public final class BatchCodec {
     };
   }
 
-  /** Throws INVALID_DATA unless {@code column} encodes {@code rowCount} values of {@code type}. */
-  public static void validateColumn(ColumnVector column, DataType type, int rowCount) {
-    validate(
-        ColumnBatch.newBuilder().setRowCount(rowCount).addColumns(column).build(), List.of(type));
-  }
-
   /** Throws what {@link #decode} would, without keeping the rows. */
   public static void validate(ColumnBatch batch, List<DataType> types) {
     decodeInChunks(batch, types).forEachRemaining(_ -> {});
