@@ -1,0 +1,112 @@
+package io.yardmaster.simulator;
+
+import com.google.common.collect.Multiset;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.simulator.cluster.ClusterInspector;
+import io.yardmaster.simulator.cluster.FaultInjector;
+import io.yardmaster.simulator.cluster.Scenario;
+import io.yardmaster.simulator.cluster.SimulatedCluster;
+import io.yardmaster.simulator.runtime.Network;
+import io.yardmaster.simulator.runtime.Rule;
+import io.yardmaster.simulator.runtime.Scheduler;
+import io.yardmaster.simulator.runtime.Violation;
+import io.yardmaster.simulator.workload.Workload;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run. Each round injects faults under traffic, requires repair while loads continue, then
+ * requires an idle cluster without leftovers, and finally loads and reads every table.
+ */
+public final class Simulation {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
+
+  private final Scheduler scheduler;
+  private final Scenario scenario;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+
+  /**
+   * The outcome of one seed.
+   *
+   * @param fingerprint equal for two runs only if they took the same steps at the same times
+   * @param counters how often the run reached each situation
+   */
+  public record Result(
+      long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
+
+  private Simulation(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    scenario = Scenario.drawScenario(scheduler);
+    scheduler.traceEvent(scenario);
+    cluster = new SimulatedCluster(scheduler, scenario);
+    workload = new Workload(scheduler, scenario, cluster);
+  }
+
+  /**
+   * Runs {@code seed}, and prints every message, record and fault to {@code traceOutput}, if any.
+   */
+  public static Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    Scheduler scheduler = new Scheduler(seed, traceOutput);
+    Optional<Violation> violation = Optional.empty();
+    try {
+      new Simulation(scheduler).runRounds();
+    } catch (Violation e) {
+      violation = Optional.of(e);
+    }
+    return new Result(seed, scheduler.getFingerprint(), scheduler.getCounters(), violation);
+  }
+
+  private void runRounds() {
+    runRequests(workload::addNodesAndDatabase);
+    scheduler.runFor(POLL_INTERVAL);
+    runRequests(workload::createTables);
+    do {
+      runRound();
+    } while (scheduler.drawBoolean(0.2));
+  }
+
+  private void runRound() {
+    FaultInjector faults = new FaultInjector(scheduler, scenario, cluster);
+    workload.startTraffic(
+        scenario.requestInterval(), scheduler.drawElement(List.of(0.0, 0.03, 0.15)));
+    faults.startFaults();
+    scheduler.runFor(scheduler.drawDuration(4_000, 20_000));
+
+    scheduler.traceEvent("faults stop");
+    faults.stopFaults();
+    workload.startTraffic(REPAIR_REQUEST_INTERVAL, 0);
+    ClusterInspector inspector = new ClusterInspector(cluster);
+    MetadataImage target = cluster.getCommittedImage();
+    runUntilResolved(() -> inspector.findUnrepairedTablet(target));
+
+    scheduler.traceEvent("traffic stops");
+    workload.stopTraffic();
+    scheduler.runFor(Network.MAX_DELAY);
+    runUntilResolved(() -> workload.findUnansweredRequest().or(inspector::findLeftover));
+    runRequests(workload::createTables);
+    runRequests(workload::probeTables);
+  }
+
+  private void runRequests(Runnable requests) {
+    requests.run();
+    runUntilResolved(workload::findUnansweredRequest);
+  }
+
+  private void runUntilResolved(Supplier<Optional<String>> problemFinder) {
+    long deadlineNanos = scheduler.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
+    for (Optional<String> problem = problemFinder.get();
+        problem.isPresent();
+        problem = problemFinder.get()) {
+      scheduler.checkRule(
+          scheduler.nanoTime() < deadlineNanos, Rule.CONVERGENCE, "%s", problem.get());
+      scheduler.runFor(POLL_INTERVAL);
+    }
+  }
+}

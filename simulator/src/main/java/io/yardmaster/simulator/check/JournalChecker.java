@@ -1,0 +1,268 @@
+package io.yardmaster.simulator.check;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.protocol.PartitionVersion;
+import io.yardmaster.simulator.journal.MemoryStore;
+import io.yardmaster.simulator.runtime.Rule;
+import io.yardmaster.simulator.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Replays each record at the moment of its commit, and checks what it decided (S4, S6, S7, S9). */
+final class JournalChecker {
+  private final Scheduler scheduler;
+  private final NodeEvidence evidence;
+  private final MemoryStore store = new MemoryStore();
+
+  /** The latest outcome of each transaction, which never says VISIBLE. */
+  private final Map<Long, TransactionStatus> decisions = new HashMap<>();
+
+  private final Map<String, Long> txnIdsByLabel = new HashMap<>();
+  private final Map<Long, String> mastersByEpoch = new HashMap<>();
+  private final Set<ByteString> registeredIncarnations = new HashSet<>();
+  private MetadataImage image = MetadataImage.EMPTY;
+
+  JournalChecker(Scheduler scheduler, NodeEvidence evidence) {
+    this.scheduler = scheduler;
+    this.evidence = evidence;
+  }
+
+  MetadataImage getImage() {
+    return image;
+  }
+
+  TransactionStatus getDecision(long txnId) {
+    return decisions.getOrDefault(txnId, TransactionStatus.getDefaultInstance());
+  }
+
+  @Nullable String findMaster(long epoch) {
+    return mastersByEpoch.get(epoch);
+  }
+
+  boolean wasRegistered(ByteString incarnationId) {
+    return registeredIncarnations.contains(incarnationId);
+  }
+
+  void checkEntry(long index, long term, JournalEntry entry) {
+    for (JournalRecord record : entry.getRecordsList()) {
+      MetadataImage before = image;
+      AppliedEntry applied =
+          JournalReplay.applyEntry(
+              before,
+              store,
+              index,
+              term,
+              entry.toBuilder().clearRecords().addRecords(record).build());
+      Outcome outcome = applied.outcomes().getFirst();
+      image = applied.image();
+      scheduler.traceEvent("journal", index, record, "=>", outcome);
+      scheduler.checkRule(
+          !outcome.getErrorCode().equals(ErrorCode.INTERNAL_ERROR.name()),
+          Rule.S4,
+          "Replay threw on %s: %s",
+          record,
+          outcome);
+      checkVisibleVersions(before);
+      if (outcome.getErrorCode().isEmpty()) {
+        checkAcceptedRecord(before, record, outcome);
+      } else {
+        scheduler.incrementCounter("record refused: " + record.getKindCase());
+      }
+    }
+  }
+
+  private void checkAcceptedRecord(MetadataImage before, JournalRecord record, Outcome outcome) {
+    switch (record.getKindCase()) {
+      case BEGIN_EPOCH -> {
+        scheduler.checkRule(
+            image.epoch() > before.epoch(),
+            Rule.S1,
+            "epoch=%d follows epoch=%d",
+            image.epoch(),
+            before.epoch());
+        mastersByEpoch.put(image.epoch(), record.getBeginEpoch().getMasterAddress());
+      }
+      case REGISTER_NODE -> registeredIncarnations.add(record.getRegisterNode().getIncarnationId());
+      case COMMIT, COMMIT_PRECOMMITTED, ABORT ->
+          checkDecision(before, record, outcome.getTransaction());
+      case VISIBLE -> checkAtomicVisibility(record.getVisible().getTxnId());
+      case REPLICA_CHANGE -> checkReplicaChange(before, record.getReplicaChange());
+      default -> {}
+    }
+  }
+
+  private void checkDecision(MetadataImage before, JournalRecord record, TransactionStatus status) {
+    TransactionState previousState = getDecision(status.getTxnId()).getState();
+    TransactionState state =
+        status.getState() == TransactionState.VISIBLE
+            ? TransactionState.COMMITTED
+            : status.getState();
+    if (state == previousState) {
+      return;
+    }
+    scheduler.checkRule(
+        previousState == TransactionState.UNKNOWN
+            || (previousState == TransactionState.PRECOMMITTED && !record.hasCommit()),
+        Rule.S4,
+        "txnId=%d went from %s to %s",
+        status.getTxnId(),
+        previousState,
+        state);
+    decisions.put(status.getTxnId(), status);
+    if (state == TransactionState.ABORTED) {
+      scheduler.incrementCounter("transaction aborted: " + status.getAbortCause());
+    } else if (record.hasCommit()) {
+      checkCommit(before, record.getCommit());
+    }
+  }
+
+  private void checkCommit(MetadataImage before, Commit commit) {
+    long txnId = commit.getTxnId();
+    scheduler.incrementCounter(
+        commit.getLabelsCount() > 1
+            ? "transaction with several labels"
+            : "transaction with one label");
+    scheduler.checkRule(
+        before.isIdBlockOpen(txnId), Rule.S4, "txnId=%d committed from a closed block", txnId);
+    for (LoadLabel label : commit.getLabelsList()) {
+      Long holderId = txnIdsByLabel.put(label.getLabel(), txnId);
+      scheduler.checkRule(
+          holderId == null || getDecision(holderId).getState() == TransactionState.ABORTED,
+          Rule.S7,
+          "txnId=%d took label=%s from txnId=%s",
+          txnId,
+          label.getLabel(),
+          holderId);
+    }
+    for (PartitionVersion read : commit.getReadVersionsList()) {
+      scheduler.checkRule(
+          before.getPartition(read.getPartitionId()).committedVersion() == read.getVersion(),
+          Rule.S4,
+          "txnId=%d committed after reading the outdated %s",
+          txnId,
+          read);
+    }
+    for (PartitionWrite write : commit.getPartitionsList()) {
+      Partition partition = before.getPartition(write.getPartitionId());
+      scheduler.checkRule(
+          before.catalog().findTable(partition.tableId()).isPresent()
+              && !before.catalog().recycleBin().containsKey(partition.id()),
+          Rule.S4,
+          "txnId=%d committed into the dropped partitionId=%d",
+          txnId,
+          partition.id());
+      for (Tablet tablet : partition.layout().getTablets()) {
+        scheduler.checkRule(
+            hasMajority(partition, tablet, replica -> evidence.hasStaged(before, replica, txnId)),
+            Rule.S4,
+            "txnId=%d committed without a staged majority of %s",
+            txnId,
+            tablet);
+      }
+    }
+  }
+
+  private void checkVisibleVersions(MetadataImage before) {
+    for (Partition partition : image.partitions().values()) {
+      Partition previous = before.partitions().get(partition.id());
+      long previousVersion =
+          previous == null ? Partition.INITIAL_VERSION : previous.visibleVersion();
+      long version = partition.visibleVersion();
+      if (version != previousVersion) {
+        scheduler.checkRule(
+            version == previousVersion + 1,
+            Rule.S6,
+            "partitionId=%d went from visibleVersion=%d to %d",
+            partition.id(),
+            previousVersion,
+            version);
+        for (Tablet tablet : partition.layout().getTablets()) {
+          scheduler.checkRule(
+              hasMajority(
+                  partition, tablet, replica -> evidence.hasVersion(image, replica, version)),
+              Rule.S6,
+              "version=%d is visible without a majority of %s",
+              version,
+              tablet);
+        }
+      }
+    }
+  }
+
+  private void checkAtomicVisibility(long txnId) {
+    for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
+      Partition partition = image.partitions().get(write.getPartitionId());
+      scheduler.checkRule(
+          partition == null || partition.visibleVersion() == write.getVersion(),
+          Rule.S6,
+          "txnId=%d is visible, but not its %s",
+          txnId,
+          write);
+    }
+  }
+
+  private void checkReplicaChange(MetadataImage before, ReplicaChange change) {
+    scheduler.incrementCounter("replica change: " + change.getKindCase());
+    Partition partition = image.getPartition(change.getPartitionId());
+    Tablet previous = before.getPartition(partition.id()).layout().getTablet(change.getBucket());
+    Tablet tablet = partition.layout().getTablet(change.getBucket());
+    for (Replica voter : tablet.getVoters()) {
+      scheduler.checkRule(
+          previous.getVoters().contains(voter)
+              || evidence.hasVersion(image, voter, partition.visibleVersion()),
+          Rule.S9,
+          "%s votes without visibleVersion=%d",
+          voter,
+          partition.visibleVersion());
+    }
+    scheduler.checkRule(
+        previous.getVoters().stream().allMatch(voter -> tablet.findReplica(voter.id()).isPresent())
+            || hasMajority(partition, tablet, replica -> isComplete(partition, replica)),
+        Rule.S9,
+        "A voter was removed without a complete majority in %s",
+        tablet);
+  }
+
+  private boolean isComplete(Partition partition, Replica replica) {
+    for (long txnId : image.unfinishedTransactions().keySet()) {
+      for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
+        boolean published =
+            write.getVersion() > 0 && evidence.hasVersion(image, replica, write.getVersion());
+        if (write.getPartitionId() == partition.id()
+            && !published
+            && !evidence.hasStaged(image, replica, txnId)) {
+          return false;
+        }
+      }
+    }
+    return evidence.hasVersion(image, replica, partition.visibleVersion());
+  }
+
+  private boolean hasMajority(Partition partition, Tablet tablet, Predicate<Replica> condition) {
+    List<Replica> voters = tablet.getVoters();
+    int replicationFactor = image.getTableOf(partition).definition().getReplicationFactor();
+    return 2 * voters.stream().filter(condition).count()
+        > Math.max(replicationFactor, voters.size());
+  }
+}

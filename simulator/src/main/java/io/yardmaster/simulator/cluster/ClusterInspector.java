@@ -1,0 +1,130 @@
+package io.yardmaster.simulator.cluster;
+
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.node.ReplicaModel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds what is not yet repaired, by looking into the disks and not by asking the master. */
+public record ClusterInspector(SimulatedCluster cluster) {
+
+  /**
+   * Describes a tablet that lacks its full set of voting replicas with the version that was visible
+   * in {@code target}. Repair must reach this while loads continue.
+   */
+  public Optional<String> findUnrepairedTablet(MetadataImage target) {
+    for (Partition partition : cluster.getCommittedImage().partitions().values()) {
+      long version = target.partitions().getOrDefault(partition.id(), partition).visibleVersion();
+      for (Tablet tablet : partition.layout().getTablets()) {
+        List<Long> versions =
+            listIntactVoters(tablet).stream().map(ReplicaModel::getContiguousVersion).toList();
+        if (!partition.created()
+            || tablet.replicas().size() != Scenario.REPLICATION_FACTOR
+            || versions.size() != Scenario.REPLICATION_FACTOR
+            || Collections.min(versions) < version) {
+          return Optional.of(
+              "%s of partitionId=%d has intact voters at versions %s, expected %d"
+                  .formatted(tablet, partition.id(), versions, version));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Describes anything that an idle, fully repaired cluster would not have. */
+  public Optional<String> findLeftover() {
+    MetadataImage image = cluster.getCommittedImage();
+    if (!image.unfinishedTransactions().isEmpty()) {
+      return Optional.of("unfinished transactions " + image.unfinishedTransactions().keySet());
+    }
+    if (image.nodes().values().stream().anyMatch(StorageNode::getDecommissioning)) {
+      return Optional.of("a decommissioned node has not been dropped");
+    }
+    return findUnrepairedTablet(image)
+        .or(this::findLeftoverOnNodes)
+        .or(this::findDivergedTablet)
+        .or(this::findUnsettledCoordinator);
+  }
+
+  private Optional<String> findLeftoverOnNodes() {
+    MetadataImage image = cluster.getCommittedImage();
+    Set<ReplicaModel> placedReplicas =
+        image.partitions().values().stream()
+            .flatMap(partition -> partition.layout().getTablets().stream())
+            .flatMap(tablet -> listIntactVoters(tablet).stream())
+            .collect(Collectors.toSet());
+    for (StorageNode node : image.nodes().values()) {
+      NodeHost host = cluster.getNode(node.getAddress());
+      if (!cluster.getNodes().contains(host)) {
+        continue;
+      }
+      for (ReplicaModel replica : host.getModel().getReplicas()) {
+        // More than one rowset means a staged one, or a compaction limit that was never raised.
+        if (!placedReplicas.contains(replica) || replica.getRowsetCount() > 1) {
+          return Optional.of(
+              "replicaId=%d on %s has placed=%s, rowsetCount=%d, stagedTxnIds=%s"
+                  .formatted(
+                      replica.getDefinition().getReplicaId(),
+                      node.getAddress(),
+                      placedReplicas.contains(replica),
+                      replica.getRowsetCount(),
+                      replica.getStagedTxnIds()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> findDivergedTablet() {
+    for (Partition partition : cluster.getCommittedImage().partitions().values()) {
+      for (Tablet tablet : partition.layout().getTablets()) {
+        if (listIntactVoters(tablet).stream()
+                .map(replica -> replica.readVersion(partition.visibleVersion()))
+                .distinct()
+                .count()
+            > 1) {
+          return Optional.of("the replicas of %s have different contents".formatted(tablet));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> findUnsettledCoordinator() {
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      ClusterContext context = coordinator.getServices().context();
+      RepairStatus repair = context.health().getStatus().getRepair();
+      if (!context.metadata().getImage().equals(cluster.getCommittedImage())) {
+        return Optional.of("the image of %s differs from the journal's".formatted(coordinator));
+      }
+      if (repair.getPendingTabletCount() > 0 || repair.getAlertsCount() > 0) {
+        return Optional.of("the repair status is " + repair);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ReplicaModel> listIntactVoters(Tablet tablet) {
+    List<ReplicaModel> replicas = new ArrayList<>();
+    for (Replica voter : tablet.getVoters()) {
+      String address = cluster.getCommittedImage().getNode(voter.nodeId()).getAddress();
+      ReplicaModel replica =
+          cluster.getNode(address).getModel().findReplica(tablet.id(), voter.id());
+      if (replica != null && !replica.isCorrupt()) {
+        replicas.add(replica);
+      }
+    }
+    return replicas;
+  }
+}

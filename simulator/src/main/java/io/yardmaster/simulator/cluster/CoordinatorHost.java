@@ -1,0 +1,94 @@
+package io.yardmaster.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.master.Master;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.simulator.journal.JournalMember;
+import io.yardmaster.simulator.journal.MemoryStore;
+import io.yardmaster.simulator.runtime.Host;
+import io.yardmaster.simulator.runtime.Scheduler;
+import io.yardmaster.simulator.runtime.VirtualProcess;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's machine. Each process wires the production services as the server does. */
+public final class CoordinatorHost extends Host {
+  private final SimulatedCluster cluster;
+  private final Settings settings;
+  private @Nullable Services services;
+
+  /**
+   * The services of one process.
+   *
+   * @param clientLoop stands for the threads that serve client connections
+   */
+  public record Services(
+      VirtualProcess process,
+      EventLoop clientLoop,
+      JournalMember journal,
+      VirtualTransport transport,
+      ClusterContext context,
+      LoadService loads,
+      StageDispatcher dispatcher) {}
+
+  CoordinatorHost(
+      Scheduler scheduler, String address, Settings settings, SimulatedCluster cluster) {
+    super(scheduler, cluster.getNetwork(), address);
+    this.cluster = cluster;
+    this.settings = settings.with(CoordinatorSettings.RPC_ADDRESS, address);
+  }
+
+  public Services getServices() {
+    return requireNonNull(services);
+  }
+
+  @Override
+  protected void initializeProcess() {
+    VirtualProcess process = getProcess();
+    RandomGenerator random = scheduler.getRandom();
+    MeterRegistry meters = new CompositeMeterRegistry();
+    VirtualTransport transport = new VirtualTransport(scheduler, cluster, this);
+    MetadataStateMachine stateMachine = new MetadataStateMachine(new MemoryStore());
+    JournalMember journal = cluster.getJournal().startMember(this, stateMachine);
+    Executor background = task -> process.scheduleTask(scheduler.drawDuration(0.05, 100), task);
+    ClusterContext context =
+        Master.start(
+            new MasterEnvironment(
+                settings,
+                process.createEventLoop(),
+                background,
+                random,
+                stateMachine,
+                journal,
+                transport,
+                transport,
+                transport,
+                meters));
+    services =
+        new Services(
+            process,
+            process.createEventLoop(),
+            journal,
+            transport,
+            context,
+            new LoadService(context, process.createEventLoop(), random),
+            new StageDispatcher(
+                settings,
+                meters,
+                transport,
+                context.health()::isNodeAlive,
+                process.createEventLoop(),
+                random));
+  }
+}

@@ -1,0 +1,57 @@
+package io.yardmaster.simulator.cluster;
+
+import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The parameters of one run. Each seed enables only some faults and draws its own rates, because a
+ * run with everything at once rarely gets far enough for the interleavings that matter.
+ */
+public record Scenario(
+    int nodeCount,
+    int tableCount,
+    Duration requestInterval,
+    Duration faultInterval,
+    List<Fault> faults,
+    double messageFaultProbability,
+    NodeHost.Options nodeOptions,
+    Settings settings) {
+  static final int COORDINATOR_COUNT = 3;
+  public static final int REPLICATION_FACTOR = 3;
+
+  public static Scenario drawScenario(Scheduler scheduler) {
+    double faultShare = scheduler.drawElement(List.of(0.25, 0.5, 1.0));
+    return new Scenario(
+        scheduler.getRandom().nextInt(REPLICATION_FACTOR, 7),
+        scheduler.getRandom().nextInt(1, 3),
+        scheduler.drawDuration(40, 400),
+        scheduler.drawDuration(200, 2_000),
+        Stream.of(Fault.values())
+            .filter(fault -> fault == Fault.ELECTION || scheduler.drawBoolean(faultShare))
+            .toList(),
+        scheduler.drawElement(List.of(0.0, 0.005, 0.02, 0.08)),
+        new NodeHost.Options(
+            scheduler.drawDuration(2_000, 20_000),
+            scheduler.drawDuration(300, 5_000),
+            scheduler.drawDuration(5, 3_000),
+            scheduler.drawElement(List.of(20, 1_000, 1_000))),
+        // Timeouts of minutes or days are shortened, so that they expire within a run.
+        Settings.DEFAULTS
+            .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, drawTimeout(scheduler))
+            .with(MasterSettings.RECYCLE_BIN_RETENTION, drawTimeout(scheduler))
+            .with(MasterSettings.ID_BLOCK_TIMEOUT, drawTimeout(scheduler))
+            .with(IngestSettings.LOAD_COMMIT_TIMEOUT, drawTimeout(scheduler))
+            .with(IngestSettings.LOAD_PUBLISH_TIMEOUT, drawTimeout(scheduler))
+            .with(IngestSettings.LOAD_PRECOMMIT_TIMEOUT, drawTimeout(scheduler)));
+  }
+
+  private static String drawTimeout(Scheduler scheduler) {
+    return scheduler.drawDuration(1_000, 15_000).toMillis() + "ms";
+  }
+}

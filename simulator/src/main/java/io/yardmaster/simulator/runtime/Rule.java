@@ -1,0 +1,21 @@
+package io.yardmaster.simulator.runtime;
+
+/** What a run checks. docs/simulator.md has the condition behind each. */
+public enum Rule {
+  PROMISE_1,
+  PROMISE_2,
+  PROMISE_3,
+  S1,
+  S2,
+  S3,
+  S4,
+  S5,
+  S6,
+  S7,
+  S8,
+  S9,
+  S10,
+  REPLAY,
+  CONVERGENCE,
+  NO_EXCEPTION
+}

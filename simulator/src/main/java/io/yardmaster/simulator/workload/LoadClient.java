@@ -1,0 +1,149 @@
+package io.yardmaster.simulator.workload;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.stream.TwoPhaseCommit;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.PartitionVersion;
+import io.yardmaster.simulator.runtime.Scheduler;
+import io.yardmaster.simulator.workload.ClientHistory.Attempt;
+import io.yardmaster.simulator.workload.ClientHistory.LabeledLoad;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends plain, two-phase and read-modify-write loads, and repeats their labels. */
+record LoadClient(
+    Scheduler scheduler, Client client, ClientHistory history, Duration precommitTimeout) {
+  private static final String USER = "root";
+  private static final int MAX_ROW_COUNT = 5;
+
+  /** Sends a new label once or several times, whatever the replies, as senders with timeouts do. */
+  void sendRandomLoad(String tableName) {
+    LabeledLoad load = history.addLoad(scheduler.drawBoolean(0.15));
+    boolean conditional = !load.twoPhase && scheduler.drawBoolean(0.05);
+    Runnable attempt = () -> sendAttempt(load, tableName, conditional, _ -> {});
+    attempt.run();
+    while (scheduler.drawBoolean(0.3)) {
+      scheduler.schedule(scheduler.drawDuration(0.1, 3_000), attempt);
+    }
+  }
+
+  /** Sends one plain load, and reports whether it became visible. */
+  void sendProbe(String tableName, Consumer<Boolean> callback) {
+    sendAttempt(history.addLoad(false), tableName, false, callback);
+  }
+
+  private void sendAttempt(
+      LabeledLoad load, String tableName, boolean conditional, Consumer<Boolean> callback) {
+    Attempt attempt = history.addAttempt(load);
+    client.sendRequest(
+        attempt,
+        (services, image) -> {
+          Table table = image.catalog().getTable(Tables.DATABASE, tableName);
+          LoadRequest request =
+              LoadRequest.builder(table, USER)
+                  .setLabel(load.label)
+                  .setTwoPhase(load.twoPhase)
+                  .setReadVersions(conditional ? listVisibleVersions(image, table) : List.of())
+                  .build();
+          return runLoad(services.loads(), request, attempt);
+        },
+        result -> {
+          recordResult(attempt, result);
+          callback.accept(result.state() == TransactionState.VISIBLE);
+        },
+        failure -> {
+          scheduler.incrementCounter("load: " + failure.getCode());
+          if (failure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+            history.recordRefusal(attempt);
+          }
+          callback.accept(false);
+        });
+  }
+
+  private CompletableFuture<LoadResult> runLoad(
+      LoadService service, LoadRequest request, Attempt attempt) {
+    try (Load load = service.beginLoad(request)) {
+      return load.endIfLabelTaken()
+          .orElseGet(
+              () -> {
+                load.appendRows(createRows(request.table(), attempt));
+                return load.commit();
+              });
+    }
+  }
+
+  private Batch createRows(Table table, Attempt attempt) {
+    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
+    for (int remaining = scheduler.getRandom().nextInt(MAX_ROW_COUNT);
+        remaining >= 0;
+        remaining--) {
+      PartitionIndex.Entry partition = scheduler.drawElement(table.partitions().getEntries());
+      rows.appendValues(Tables.getKey(partition), history.addRow(attempt, partition.id()));
+    }
+    return rows.build();
+  }
+
+  private void recordResult(Attempt attempt, LoadResult result) {
+    scheduler.incrementCounter(
+        "load: " + result.state() + (result.duplicate() ? " duplicate" : ""));
+    if (result.duplicate()) {
+      history.recordRefusal(attempt);
+    } else if (result.state() != TransactionState.PRECOMMITTED) {
+      history.recordEffect(attempt);
+    }
+    if (result.state() == TransactionState.VISIBLE) {
+      history.recordVisibility(attempt.load);
+    }
+    // Sometimes there is no second phase, and sometimes a commit races with an abort.
+    while (result.state() == TransactionState.PRECOMMITTED && scheduler.drawBoolean(0.6)) {
+      scheduler.schedule(
+          scheduler.drawDuration(1, 3_000), () -> sendSecondPhase(attempt.load, result.txnId()));
+    }
+  }
+
+  private void sendSecondPhase(LabeledLoad load, long txnId) {
+    boolean commit = scheduler.drawBoolean(0.8);
+    history.recordSecondPhase(load, commit);
+    client.sendRequest(
+        (commit ? "commit of " : "abort of ") + load.label,
+        (services, _) -> {
+          TwoPhaseCommit secondPhase = new TwoPhaseCommit(services.context());
+          TransactionStatus status = services.context().metadata().getTransaction(txnId);
+          return commit
+              ? secondPhase.commitTransaction(status)
+              : secondPhase.abortTransaction(status, USER);
+        },
+        result -> {
+          scheduler.incrementCounter("second phase: " + result.state());
+          if (result.state() == TransactionState.VISIBLE) {
+            history.recordVisibility(load);
+          } else if (result.state() == TransactionState.ABORTED) {
+            history.checkPrecommitAbort(load, precommitTimeout);
+          }
+        },
+        _ -> {});
+  }
+
+  private static List<PartitionVersion> listVisibleVersions(MetadataImage image, Table table) {
+    return table.partitions().getEntries().stream()
+        .map(
+            entry ->
+                PartitionVersion.newBuilder()
+                    .setPartitionId(entry.id())
+                    .setVersion(image.getPartition(entry.id()).visibleVersion())
+                    .build())
+        .toList();
+  }
+}

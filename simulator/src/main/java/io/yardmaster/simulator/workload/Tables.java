@@ -1,0 +1,70 @@
+package io.yardmaster.simulator.workload;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Distribution;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.Literal;
+import io.yardmaster.simulator.cluster.Scenario;
+import java.util.List;
+
+/** The simulated tables: a partition key and a unique value, which also selects the bucket. */
+final class Tables {
+  static final String DATABASE = "simulation";
+  static final int PARTITION_KEY_COUNT = 3;
+  static final List<DataType> TYPES = List.of(Types.BIGINT, Types.BIGINT);
+
+  private Tables() {}
+
+  static Command.CreateTable.Builder defineTable(String name, int bucketCount) {
+    TableDefinition.Builder definition =
+        TableDefinition.newBuilder()
+            .setKeyModel(KeyModel.DUPLICATE)
+            .addColumns(defineColumn(0, "partition_key"))
+            .addColumns(defineColumn(1, "value"))
+            .setKeyColumnCount(1)
+            .setNextColumnId(2)
+            .setPartitioning(
+                Partitioning.newBuilder().setKind(Partitioning.Kind.RANGE).addColumnIds(0))
+            .setDistribution(Distribution.newBuilder().addColumnIds(1).setBucketCount(bucketCount))
+            .setReplicationFactor(Scenario.REPLICATION_FACTOR);
+    return Command.CreateTable.newBuilder()
+        .setDatabase(DATABASE)
+        .setName(name)
+        .setDefinition(definition)
+        .addPartitions(definePartition(0))
+        .addPartitions(definePartition(1));
+  }
+
+  /** Returns the partition that holds only {@code key}. */
+  static PartitionDefinition definePartition(long key) {
+    return PartitionDefinition.newBuilder()
+        .setName("p" + key)
+        .setLowerBound(createBound(key))
+        .setUpperBound(createBound(key + 1))
+        .build();
+  }
+
+  static long getKey(PartitionIndex.Entry partition) {
+    return partition.definition().getLowerBound().getValues(0).getIntegerValue();
+  }
+
+  private static PartitionKey.Builder createBound(long key) {
+    return PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(key));
+  }
+
+  private static ColumnDefinition.Builder defineColumn(int columnId, String name) {
+    return ColumnDefinition.newBuilder()
+        .setName(name)
+        .setDeclaredType("bigint")
+        .setColumn(Column.newBuilder().setColumnId(columnId).setType(Types.BIGINT));
+  }
+}

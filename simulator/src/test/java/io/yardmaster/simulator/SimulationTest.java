@@ -1,0 +1,46 @@
+package io.yardmaster.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 100;
+
+  @Test
+  void findsNoViolationAndReachesTheSituationsThatMatter() {
+    List<Simulation.Result> results =
+        LongStream.rangeClosed(1, SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    results.forEach(
+        result ->
+            assertThat(result.violation()).as("bin/simulate --trace %d", result.seed()).isEmpty());
+    assertThat(
+            results.stream().flatMap(result -> result.counters().elementSet().stream()).distinct())
+        .contains(
+            "journal: append by a deposed master",
+            "journal: election with entries in flight",
+            "journal: snapshot installed",
+            "node reply: PUBLISH_VERSIONS STALE_EPOCH",
+            "node reply: CLONE_REPLICA OK",
+            "node reply: EXECUTE_FRAGMENT VERSION_NOT_FOUND",
+            "replica change: REMOVE_REPLICA_ID",
+            "transaction aborted: LABEL_TAKEN",
+            "load: OUTCOME_UNKNOWN",
+            "load: COMMITTED",
+            "second phase: VISIBLE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void seedReproducesEveryStep(long seed) {
+    assertThat(Simulation.runSeed(seed, null)).isEqualTo(Simulation.runSeed(seed, null));
+  }
+}
