@@ -67,8 +67,8 @@ final class StatementDispatcher {
       throw new YardmasterException(
           ErrorCode.SYNTAX_ERROR, "The parameter marker ? is valid only in a prepared statement");
     }
+    sessionStatements.applyVariableHints(context);
     if (context.getText().isQuery()) {
-      sessionStatements.applyVariableHint(context);
       return queries.sendResult(context, queries.planStatement(context), sink);
     }
     StandaloneStatementContext statement =

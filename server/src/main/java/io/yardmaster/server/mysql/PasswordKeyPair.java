@@ -1,13 +1,14 @@
 package io.yardmaster.server.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Suppliers;
-import io.netty.buffer.Unpooled;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.util.Base64;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 import javax.crypto.Cipher;
 
@@ -28,21 +29,30 @@ final class PasswordKeyPair {
     return "-----BEGIN PUBLIC KEY-----\n" + body + "\n-----END PUBLIC KEY-----\n";
   }
 
-  /** The plain text is the null-terminated password, masked with the repeated nonce. */
+  /**
+   * The plain text is the null-terminated password, masked with the repeated nonce. Invalid padding
+   * yields a random password instead of an error, so that the response is no padding oracle.
+   */
   String decryptPassword(byte[] encrypted, byte[] nonce) {
-    byte[] password;
-    try {
-      Cipher cipher = Cipher.getInstance("RSA/ECB/OAEPWithSHA-1AndMGF1Padding");
-      cipher.init(Cipher.DECRYPT_MODE, keyPair.get().getPrivate());
-      password = cipher.doFinal(encrypted);
-    } catch (GeneralSecurityException e) {
-      throw new YardmasterException(
-          ErrorCode.AUTHENTICATION_FAILED, "Cannot decrypt the password", e);
-    }
+    byte[] password =
+        decryptBytes(encrypted, "RSA/ECB/OAEPWithSHA-1AndMGF1Padding")
+            // Connector/J uses this padding for servers before 8.0.5.
+            .or(() -> decryptBytes(encrypted, "RSA/ECB/PKCS1Padding"))
+            .orElse(UUID.randomUUID().toString().getBytes(UTF_8));
     for (int index = 0; index < password.length; index++) {
       password[index] ^= nonce[index % nonce.length];
     }
-    return WireFormat.readNullTerminated(Unpooled.wrappedBuffer(password));
+    return new String(password, 0, Math.max(0, password.length - 1), UTF_8);
+  }
+
+  private Optional<byte[]> decryptBytes(byte[] encrypted, String transformation) {
+    try {
+      Cipher cipher = Cipher.getInstance(transformation);
+      cipher.init(Cipher.DECRYPT_MODE, keyPair.get().getPrivate());
+      return Optional.of(cipher.doFinal(encrypted));
+    } catch (GeneralSecurityException e) {
+      return Optional.empty();
+    }
   }
 
   private static KeyPair generateKeyPair() {

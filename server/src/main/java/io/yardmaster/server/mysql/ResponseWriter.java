@@ -48,7 +48,7 @@ final class ResponseWriter {
   /** Writes the response to one statement: a result set if it has columns, and otherwise OK. */
   final class StatementResponse implements ResultSink {
     private final RowFormat format;
-    private boolean hasColumns;
+    private List<ColumnType> types = List.of();
 
     private StatementResponse(RowFormat format) {
       this.format = format;
@@ -56,7 +56,7 @@ final class ResponseWriter {
 
     @Override
     public void acceptColumns(List<ResultColumn> columns) {
-      hasColumns = true;
+      types = columns.stream().map(ColumnType::fromColumn).toList();
       WireFormat.writeLength(packets.beginPacket(), columns.size());
       packets.endPacket();
       writeColumnBlock(columns);
@@ -67,13 +67,13 @@ final class ResponseWriter {
       Vector[] columns = new Vector[batch.getColumnCount()];
       Arrays.setAll(columns, batch::getColumn);
       for (int row = 0; row < batch.getRowCount(); row++) {
-        format.writeRow(packets.beginPacket(), columns, row);
+        format.writeRow(packets.beginPacket(), columns, types, row);
         packets.endPacket();
       }
     }
 
     void finishResponse(StatementResult result, int status) {
-      if (hasColumns) {
+      if (!types.isEmpty()) {
         writeEndOfRows(status);
       } else {
         writeOk(result, status);

@@ -9,16 +9,21 @@ import io.yardmaster.engine.vector.Vector;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
+import java.util.List;
 
 /** Encodes result rows from column vectors. Strings are copied as bytes, never decoded. */
 enum RowFormat {
   /** For {@code COM_QUERY}. */
   TEXT {
     @Override
-    void writeRow(ByteBuf output, Vector[] columns, int row) {
-      for (Vector column : columns) {
+    void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row) {
+      for (int index = 0; index < columns.length; index++) {
+        Vector column = columns[index];
         if (column.isNull(row)) {
           output.writeByte(WireFormat.NULL_MARKER);
+        } else if (types.get(index).code() == ColumnType.DATETIME) {
+          WireFormat.writeLengthEncoded(
+              output, formatDateTime(column, row, types.get(index).decimals()));
         } else {
           writeText(output, column, row);
         }
@@ -29,7 +34,7 @@ enum RowFormat {
   /** For {@code COM_STMT_EXECUTE}. */
   BINARY {
     @Override
-    void writeRow(ByteBuf output, Vector[] columns, int row) {
+    void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row) {
       int bitmapStart = output.writeByte(0).writerIndex();
       output.writeZero(Math.ceilDiv(columns.length + NULL_BITMAP_OFFSET, Byte.SIZE));
       for (int index = 0; index < columns.length; index++) {
@@ -45,11 +50,12 @@ enum RowFormat {
   };
 
   private static final int NULL_BITMAP_OFFSET = 2;
+  private static final int FRACTION_OFFSET = "0000-00-00 00:00:00.".length();
   private static final int DATE_LENGTH = 4;
   private static final int SECONDS_LENGTH = 7;
   private static final int MICROSECONDS_LENGTH = 11;
 
-  abstract void writeRow(ByteBuf output, Vector[] columns, int row);
+  abstract void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row);
 
   private static void writeText(ByteBuf output, Vector column, int row) {
     if (Types.isString(column.getType())) {
@@ -59,6 +65,16 @@ enum RowFormat {
     } else {
       WireFormat.writeLengthEncoded(output, requireNonNull(column.getText(row)));
     }
+  }
+
+  /** Removes the trailing zeros beyond the column's precision, and never any other digit. */
+  private static String formatDateTime(Vector column, int row, int precision) {
+    String text = requireNonNull(column.getText(row));
+    int length = text.length();
+    while (length > FRACTION_OFFSET + precision && text.charAt(length - 1) == '0') {
+      length--;
+    }
+    return text.substring(0, length);
   }
 
   private static void writeBinary(ByteBuf output, Vector column, int row) {

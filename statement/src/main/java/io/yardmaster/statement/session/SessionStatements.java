@@ -4,6 +4,7 @@ import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeInt;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
+import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 import static java.util.stream.Collectors.joining;
 
@@ -36,15 +37,10 @@ import io.yardmaster.statement.session.Session.TransactionMode;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** USE, SET, KILL and the transaction statements. */
 public final class SessionStatements {
-  private static final Pattern SET_VAR_HINT =
-      Pattern.compile("(?is)\\s*+SELECT\\s*+/\\*\\+[^*]{0,1000}?\\bSET_VAR\\s*+\\(([^)]*+)\\)");
-
   /** Evaluates the right side of an assignment. */
   public interface ConstantEvaluator {
     Expr.Constant evaluateConstant(StatementContext context, SqlExpression expression);
@@ -63,6 +59,7 @@ public final class SessionStatements {
 
   public void executeStatement(SessionStatementContext statement, StatementContext context) {
     Session session = context.getSession();
+    context.setVariables(session.getVariables()); // A hint must not become permanent.
     switch (statement) {
       case UseDatabaseContext use -> {
         String database = TableName.decodeDatabaseName(use.qualifiedName());
@@ -81,11 +78,12 @@ public final class SessionStatements {
     session.setVariables(context.getVariables());
   }
 
-  /** Applies a SET_VAR hint after the first SELECT, for this statement only. */
-  public void applyVariableHint(StatementContext context) {
-    Matcher hint = SET_VAR_HINT.matcher(context.getText().sql());
-    if (hint.lookingAt()) {
-      SqlText text = SqlText.tokenize("SET " + hint.group(1));
+  /** Applies the statement's SET_VAR hints, which last until it ends. */
+  public void applyVariableHints(StatementContext context) {
+    String assignments = VariableHints.findAssignments(context.getText().sql());
+    if (!assignments.isEmpty()) {
+      SqlText text = SqlText.tokenize("SET " + assignments);
+      checkValid(text.parameterCount() == 0, "A SET_VAR hint cannot have parameters");
       if (parser.parse(text, SqlParser::standaloneStatement).sessionStatement()
           instanceof SetVariablesContext set) {
         assignVariables(set, text, context);

@@ -54,8 +54,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * UPDATE and DELETE. One that has to read rows first commits only if no other transaction has
- * committed to the table since its snapshot (S4), and otherwise starts again. So no update is lost.
+ * UPDATE and DELETE. One that has to read rows first commits only if the partitions that it read
+ * have not changed since (S4), and otherwise starts again. So no update is lost.
  */
 public final class UpdateStatements {
   private static final int MAX_ATTEMPTS = 100;
@@ -125,8 +125,9 @@ public final class UpdateStatements {
     if (predicate.isPresent()) {
       LoadRequest request = SqlLoads.createRequest(table, context).build();
       List<Long> partitionIds =
-          Tables.getPartitions(context.getImage(), table, partitionNames).stream()
-              .filter(Partition::created)
+          new PartitionSelector(context.getImage(), table)
+              .selectPartitions(
+                  partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
               .map(Partition::id)
               .toList();
       return SqlLoads.awaitCommit(
@@ -217,14 +218,7 @@ public final class UpdateStatements {
                 new QueryBody.Select(
                     false, items, rewrite.source(), rewrite.condition(), List.of(), null)));
     List<PartitionVersion> readVersions =
-        Tables.getPartitions(context.getImage(), table, List.of()).stream()
-            .map(
-                partition ->
-                    PartitionVersion.newBuilder()
-                        .setPartitionId(partition.id())
-                        .setVersion(partition.visibleVersion())
-                        .build())
-            .toList();
+        new PartitionSelector(context.getImage(), table).findReadVersions(plan.root());
     LoadRequest request =
         SqlLoads.createRequest(table, context)
             .setColumns(List.copyOf(values.keySet()))

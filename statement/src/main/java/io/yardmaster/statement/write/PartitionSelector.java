@@ -1,0 +1,61 @@
+package io.yardmaster.statement.write;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.PartitionVersion;
+import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.statement.support.Tables;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the partitions that an UPDATE or DELETE depends on, so that it leaves the others alone. */
+record PartitionSelector(MetadataImage image, Table table) {
+  /** Returns the partitions of the table that {@code plan} reads, with their visible versions. */
+  List<PartitionVersion> findReadVersions(LogicalPlan plan) {
+    return Streams.stream(Traverser.forTree(LogicalPlan::getInputs).depthFirstPreOrder(plan))
+        .flatMap(
+            node ->
+                node instanceof LogicalPlan.Scan scan && scan.tableId() == table.id()
+                    ? selectPartitions(scan.partitionNames(), scan.columns(), scan.predicate())
+                    : Stream.empty())
+        .map(
+            partition ->
+                PartitionVersion.newBuilder()
+                    .setPartitionId(partition.id())
+                    .setVersion(partition.visibleVersion())
+                    .build())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns those of the named partitions that may have a committed row that satisfies {@code
+   * predicate}.
+   */
+  Stream<Partition> selectPartitions(
+      List<String> names, List<Column> columns, @Nullable Expr predicate) {
+    Set<Long> matchingIds =
+        new ScanPruner()
+                .selectPartitions(
+                    image, table, columns, predicate == null ? List.of() : predicate.getConjuncts())
+                .stream()
+                .map(scan -> scan.partition().id())
+                .collect(Collectors.toSet());
+    // The pruner skips a partition without visible rows, even if its first load has committed.
+    return Tables.getPartitions(image, table, names).stream()
+        .filter(
+            partition ->
+                matchingIds.contains(partition.id())
+                    || (partition.isEmpty()
+                        && partition.committedVersion() > Partition.INITIAL_VERSION));
+  }
+}
