@@ -20,6 +20,7 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.planner.PlannerSettings;
+import io.yardmaster.planner.PlannerWarmUp;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
@@ -86,6 +87,10 @@ public final class Coordinator implements AutoCloseable {
   /** Returns once the ports are open, which may be before a master is elected. */
   public static Coordinator start(Settings settings) {
     settings.validate(SETTINGS);
+    Thread.ofPlatform()
+        .name("planner-warm-up")
+        .daemon()
+        .start(() -> PlannerWarmUp.planSampleQueries(new SqlTextParser()));
     Coordinator coordinator = new Coordinator(settings);
     try {
       coordinator.serveClients(coordinator.joinCluster());
