@@ -16,8 +16,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 
 /**
- * Plans sample queries, so that no client waits while Calcite loads its classes and compiles its
- * metadata handlers, and the parser fills its prediction cache.
+ * Plans sample queries, so that no client waits while Calcite loads its classes and the parser
+ * fills its prediction cache.
  */
 public final class PlannerWarmUp {
   private static final List<String> QUERIES =

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.apache.calcite.plan.Contexts;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
@@ -44,25 +43,28 @@ import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.tools.RelBuilder;
+import org.apache.calcite.tools.RelBuilderFactory;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the Calcite operators of one plan from engine expressions. Not thread-safe. */
 public final class Algebra {
+  /** Every rule must use this. The default builder simplifies by Calcite's own semantics. */
+  public static final RelBuilderFactory BUILDER_FACTORY =
+      RelBuilder.proto(
+          RelBuilder.Config.DEFAULT
+              .withSimplify(false)
+              .withSimplifyValues(false)
+              .withAggregateUnique(true));
+
   private final RelOptCluster cluster;
   private final ExpressionConverter converter;
 
   public Algebra() {
-    // Simplification would apply Calcite's semantics; the other two rewrites are of no use here.
-    RelBuilder.Config config =
-        RelBuilder.Config.DEFAULT
-            .withSimplify(false)
-            .withSimplifyValues(false)
-            .withAggregateUnique(true);
+
     RexBuilder builder = new RexBuilder(TypeConverter.TYPE_FACTORY);
-    cluster =
-        RelOptCluster.create(
-            new HepPlanner(HepProgram.builder().build(), Contexts.of(config)), builder);
+    cluster = RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), builder);
+    cluster.setMetadataQuerySupplier(UnknownMetadata::new);
     converter = new ExpressionConverter(builder);
   }
 

@@ -131,6 +131,7 @@ public final class ExpressionConverter {
       case RexLiteral literal -> new Constant(type, literal.getValueAs(Long.class));
       case RexCall cast when cast.isA(SqlKind.CAST) ->
           toEngine(cast.getOperands().getFirst()).castTo(type);
+
       case RexCall call ->
           new Expr.Call(getFunction(call.getOperator()), type, toEngine(call.getOperands()));
       default -> throw new IllegalArgumentException("Unexpected expression=" + node);

@@ -2,6 +2,7 @@ package io.yardmaster.planner.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.yardmaster.planner.algebra.Algebra;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,7 +14,6 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.rel.metadata.RelMdUtil;
 import org.apache.calcite.rel.rules.JoinCommuteRule;
 import org.apache.calcite.rel.type.RelDataType;
@@ -49,7 +49,7 @@ final class JoinOrderer {
 
   private JoinOrderer(Join root, RowCountEstimator estimator) {
     this.estimator = estimator;
-    this.builder = RelFactories.LOGICAL_BUILDER.create(root.getCluster(), null);
+    this.builder = Algebra.BUILDER_FACTORY.create(root.getCluster(), null);
     this.graph = new JoinGraph(root);
     for (RexNode predicate : graph.getPredicates()) {
       predicateColumns.put(predicate, RelOptUtil.InputFinder.bits(predicate));
@@ -68,7 +68,7 @@ final class JoinOrderer {
         && join.getJoinType().isOuterJoin()
         && estimator.estimateRowCount(join.getRight())
             > estimator.estimateRowCount(join.getLeft())) {
-      RelBuilder builder = RelFactories.LOGICAL_BUILDER.create(join.getCluster(), null);
+      RelBuilder builder = Algebra.BUILDER_FACTORY.create(join.getCluster(), null);
       return requireNonNull(JoinCommuteRule.swap(join, /* swapOuterJoins= */ true, builder));
     }
     return result;

@@ -4,7 +4,6 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.plan.LogicalPlan;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.RelFactories;
 
 /** The sequence of rewrites from a bound query to a logical plan. */
 public final class Optimizer {
@@ -17,8 +16,7 @@ public final class Optimizer {
     if (RelOptUtil.countJoins(node) > 0) {
       node = PredicatePushDown.pushDown(JoinOrderer.orderJoins(node, estimator));
     }
-    node =
-        new ColumnPruner(RelFactories.LOGICAL_BUILDER.create(node.getCluster(), null)).trim(node);
+    node = new ColumnPruner(Algebra.BUILDER_FACTORY.create(node.getCluster(), null)).trim(node);
     return new PlanConverter(algebra.getConverter(), estimator).convertNode(node);
   }
 }

@@ -1,6 +1,9 @@
 package io.yardmaster.planner.optimizer;
 
+import io.yardmaster.planner.algebra.Algebra;
 import java.util.List;
+import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.RelRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.rel.RelNode;
@@ -18,13 +21,13 @@ final class PredicatePushDown {
               List.of(
                   new FilterIntoJoin(),
                   new JoinConditionPush(),
-                  CoreRules.FILTER_MERGE,
-                  CoreRules.FILTER_PROJECT_TRANSPOSE,
-                  CoreRules.FILTER_AGGREGATE_TRANSPOSE,
-                  CoreRules.FILTER_SET_OP_TRANSPOSE,
-                  CoreRules.FILTER_SORT_TRANSPOSE,
-                  CoreRules.PROJECT_MERGE,
-                  CoreRules.PROJECT_REMOVE))
+                  withoutSimplification(CoreRules.FILTER_MERGE),
+                  withoutSimplification(CoreRules.FILTER_PROJECT_TRANSPOSE),
+                  withoutSimplification(CoreRules.FILTER_AGGREGATE_TRANSPOSE),
+                  withoutSimplification(CoreRules.FILTER_SET_OP_TRANSPOSE),
+                  withoutSimplification(CoreRules.FILTER_SORT_TRANSPOSE),
+                  withoutSimplification(CoreRules.PROJECT_MERGE),
+                  withoutSimplification(CoreRules.PROJECT_REMOVE)))
           .build();
 
   private PredicatePushDown() {}
@@ -35,13 +38,20 @@ final class PredicatePushDown {
     return planner.findBestExp();
   }
 
+  private static RelOptRule withoutSimplification(RelRule<?> rule) {
+    return rule.config.withRelBuilderFactory(Algebra.BUILDER_FACTORY).toRule();
+  }
+
   // Both rules would rewrite a = x AND a = y to a = x AND x = y. That keeps TRUE but exchanges
   // FALSE
   // and NULL, which changes the result of a mark join. JoinGraph infers equalities for inner joins.
 
   private static final class FilterIntoJoin extends FilterIntoJoinRule {
     FilterIntoJoin() {
-      super(FilterIntoJoinRuleConfig.DEFAULT);
+      super(
+          FilterIntoJoinRuleConfig.DEFAULT
+              .withRelBuilderFactory(Algebra.BUILDER_FACTORY)
+              .as(FilterIntoJoinRuleConfig.class));
     }
 
     @Override
@@ -52,7 +62,10 @@ final class PredicatePushDown {
 
   private static final class JoinConditionPush extends JoinConditionPushRule {
     JoinConditionPush() {
-      super(JoinConditionPushRuleConfig.DEFAULT);
+      super(
+          JoinConditionPushRuleConfig.DEFAULT
+              .withRelBuilderFactory(Algebra.BUILDER_FACTORY)
+              .as(JoinConditionPushRuleConfig.class));
     }
 
     @Override
