@@ -9,7 +9,6 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +16,9 @@ import java.util.function.IntPredicate;
 
 /** Selects the partitions and buckets of a table scan. Thread-safe. */
 public final class ScanPruner {
-  private record BoundedPartition(long id, List<List<ColumnBounds>> bounds) {}
 
   /** Keyed by identity. Loads keep a {@link Table}, and its entry goes once DDL has replaced it. */
-  private final Cache<Table, List<BoundedPartition>> boundsByTable =
+  private final Cache<Table, PartitionTree> boundsByTable =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   /**
@@ -48,11 +46,9 @@ public final class ScanPruner {
                 < definition.getKeyColumnCount();
 
     List<PartitionScan> selected = new ArrayList<>();
-    for (BoundedPartition candidate : boundsByTable.get(table, ScanPruner::decodeBounds)) {
-      if (isExcluded(candidate, matchers)) {
-        continue;
-      }
-      Partition partition = image.getPartition(candidate.id());
+    for (PartitionTree.Leaf candidate :
+        boundsByTable.get(table, PartitionTree::new).findCandidates(matchers)) {
+      Partition partition = image.getPartition(candidate.partitionId());
       if (!partition.isEmpty()) {
         IntList buckets = bucketPruner.selectBuckets(partition.layout().getBucketCount());
         selected.add(
@@ -63,15 +59,6 @@ public final class ScanPruner {
     return selected;
   }
 
-  private static boolean isExcluded(BoundedPartition partition, List<BoundsMatcher> matchers) {
-    for (BoundsMatcher matcher : matchers) {
-      if (matcher.matchAlternatives(partition.bounds()) == Match.NONE) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /**
    * Removes what the bounds imply. A node seeks on a key column only after equalities on all
    * earlier ones (Q2), so implied equalities stay if a condition on a key column remains.
@@ -79,7 +66,7 @@ public final class ScanPruner {
   private static List<Expr> removeImplied(
       List<Expr> conjuncts,
       List<BoundsMatcher> matchers,
-      BoundedPartition partition,
+      PartitionTree.Leaf partition,
       IntPredicate isKeyColumn) {
     List<Expr> remaining = new ArrayList<>(conjuncts.size());
     List<Expr> impliedEqualities = new ArrayList<>();
@@ -102,24 +89,5 @@ public final class ScanPruner {
   public static List<Integer> findColumns(List<Integer> columnIds, List<Column> columns) {
     List<Integer> scannedIds = Lists.transform(columns, Column::getColumnId);
     return List.copyOf(Lists.transform(columnIds, scannedIds::indexOf));
-  }
-
-  private static List<BoundedPartition> decodeBounds(Table table) {
-    List<DataType> types =
-        table.definition().getPartitioning().getColumnIdsList().stream()
-            .map(
-                columnId ->
-                    table
-                        .definition()
-                        .getColumns(table.getColumnIndex(columnId))
-                        .getColumn()
-                        .getType())
-            .toList();
-    return table.partitions().getEntries().stream()
-        .map(
-            entry ->
-                new BoundedPartition(
-                    entry.id(), ColumnBounds.fromDefinition(entry.definition(), types)))
-        .toList();
   }
 }
