@@ -14,8 +14,11 @@ import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.PhysicalPlan.Operation;
 import io.yardmaster.query.pruning.ScanPruner;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each operator of a logical plan runs, for the partitions of one image. */
@@ -66,12 +69,40 @@ public final class Fragmenter {
   }
 
   private Subplan distributeSort(Sort sort) {
-    Subplan input = distribute(sort.input(), false);
-    if (input.isDistributed() && sort.limit().isPresent()) {
-      long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit().getAsLong());
-      input = input.addOperator(new Sort(sort.input(), sort.keys(), 0, OptionalLong.of(rowCount)));
+    if (sort.limit().isEmpty()) {
+      return distribute(sort.input(), false).gatherRows(null).addOperator(sort);
     }
-    return input.gatherRows(null).addOperator(sort);
+    long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit().getAsLong());
+    Sort partial = new Sort(sort.input(), sort.keys(), 0, OptionalLong.of(rowCount));
+    return gatherBranches(
+            listUnionBranches(sort.input()),
+            branch -> branch.isDistributed() ? branch.addOperator(partial) : branch)
+        .addOperator(sort);
+  }
+
+  /** Applies {@code partialStep} to each branch where its rows are, and gathers their union. */
+  private Subplan gatherBranches(List<LogicalPlan> branches, UnaryOperator<Subplan> partialStep) {
+    List<PhysicalPlan> inputs = new ArrayList<>();
+    for (LogicalPlan branch : branches) {
+      inputs.add(partialStep.apply(distribute(branch, false)).gatherRows(null).plan());
+    }
+    if (inputs.size() == 1) {
+      return Subplan.onCoordinator(inputs.getFirst());
+    }
+    LogicalPlan partialRows = new LogicalPlan.Values(inputs.getFirst().getTypes(), List.of());
+    return Subplan.onCoordinator(
+        new Operation(
+            new LogicalPlan.UnionAll(Collections.nCopies(inputs.size(), partialRows)), inputs));
+  }
+
+  /** Returns plans whose UNION ALL is {@code plan}. */
+  private static List<LogicalPlan> listUnionBranches(LogicalPlan plan) {
+    return switch (plan) {
+      case LogicalPlan.UnionAll union -> union.inputs();
+      case Project(LogicalPlan.UnionAll union, List<Expr> expressions) ->
+          Lists.transform(union.inputs(), branch -> new Project(branch, expressions));
+      default -> List.of(plan);
+    };
   }
 
   private Subplan distributeAggregate(Aggregate aggregate, boolean feedsLargeJoin) {
@@ -88,10 +119,19 @@ public final class Fragmenter {
           .addOperator(eager.mergeProject())
           .addOperator(eager.merge());
     }
-    Subplan input = distribute(aggregate.input(), isLarge);
     if (!SplitAggregate.isSupportedByNodes(aggregate.calls())) {
-      return addAggregate(input.gatherRows(null), aggregate);
+      return addAggregate(distribute(aggregate.input(), false).gatherRows(null), aggregate);
     }
+    List<LogicalPlan> branches = listUnionBranches(aggregate.input());
+    if (branches.size() > 1) {
+      SplitAggregate split = SplitAggregate.split(aggregate);
+      return addAggregate(
+          gatherBranches(branches, branch -> addAggregate(branch, split.partial())), split.merge());
+    }
+    return aggregateRows(distribute(aggregate.input(), isLarge), aggregate, isLarge);
+  }
+
+  private Subplan aggregateRows(Subplan input, Aggregate aggregate, boolean isLarge) {
     if (input.hasWholeGroups(aggregate.groupColumns())) {
       return addAggregate(input, aggregate);
     }

@@ -85,6 +85,19 @@ class DistributedQueryExecutorTest {
   }
 
   @Test
+  void pushesPartialAggregatesIntoTheBranchesOfAUnion() {
+    assertCorrectResult(
+        fixture,
+        sumWeights(new LogicalPlan.UnionAll(List.of(scanTable(events), scanTable(hubs))), HUB));
+
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .isNotEmpty()
+        .allMatch(
+            request ->
+                request.getExecuteFragment().getPlan().getNodesList().getLast().hasAggregate());
+  }
+
+  @Test
   void callsNoNodeForAnEmptyTable() {
     Table emptyTable = warehouse.createDailyTable("empty");
 
