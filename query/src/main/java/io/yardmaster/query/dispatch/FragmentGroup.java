@@ -75,6 +75,10 @@ final class FragmentGroup implements Executor {
     scheduleCheck(services.hedgePolicy().getDelay(), listener);
   }
 
+  long countRunningFragments() {
+    return fragments.stream().filter(RemoteFragment::isRunning).count();
+  }
+
   void fail(YardmasterException failure) {
     if (!closed) {
       close();

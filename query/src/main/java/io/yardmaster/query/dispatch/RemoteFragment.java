@@ -33,11 +33,11 @@ import org.jspecify.annotations.Nullable;
  * may succeed elsewhere. What is at fault is recorded in the query's {@link ReplicaFailures} first.
  */
 final class RemoteFragment {
-  /** The fragments of one stage together buffer about this much for the coordinator. */
-  private static final long STAGE_BUFFER_BYTES = 16 << 20;
+  /** The streams of one stage together buffer about this much. */
+  private static final long STAGE_BUFFER_BYTES = 4 << 20;
 
   private static final long MIN_BUFFER_BYTES = 32 << 10;
-  private static final long MAX_BUFFER_BYTES = 1 << 20;
+  private static final long MAX_BUFFER_BYTES = 256 << 10;
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -128,6 +128,10 @@ final class RemoteFragment {
               .call(
                   address, Lane.QUERY, newRequest().setCancelQuery(cancel).build(), CANCEL_TIMEOUT);
     }
+  }
+
+  boolean isRunning() {
+    return running;
   }
 
   boolean isAwaitingReply() {

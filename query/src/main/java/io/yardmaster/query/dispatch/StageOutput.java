@@ -30,6 +30,7 @@ public final class StageOutput implements AutoCloseable {
   private int unfinishedStreamCount;
   private boolean hasAllStreams;
   private boolean hasPausedStream;
+  private volatile long incomingBytes;
 
   StageOutput(FragmentGroup group) {
     this.group = group;
@@ -48,6 +49,11 @@ public final class StageOutput implements AutoCloseable {
           completeFetch();
         });
     return fetch;
+  }
+
+  /** Returns about how many bytes of pages will have arrived by the next fetch. */
+  public long estimateIncomingBytes() {
+    return incomingBytes;
   }
 
   /** Returns the operator statistics of each finished fragment. */
@@ -103,16 +109,19 @@ public final class StageOutput implements AutoCloseable {
 
   private List<ColumnBatch> takeBatches() {
     List<ColumnBatch> batches = new ArrayList<>();
+    long maxPageBytes = 0;
     for (BufferedPage buffered : bufferedPages) {
       batches.addAll(buffered.page().getBatchesList());
       if (!buffered.page().getLast()) {
         // An empty list would end the result early.
         checkState(
             buffered.page().getBatchesCount() > 0, "A page other than the last has no batch");
+        maxPageBytes = Math.max(maxPageBytes, buffered.page().getSerializedSize());
         RemoteFragment fragment = buffered.fragment();
         fragment.fetchPageAfter(buffered.page(), page -> addPage(fragment, page));
       }
     }
+    incomingBytes = hasPausedStream ? maxPageBytes * group.countRunningFragments() : 0;
     bufferedPages.clear();
     hasPausedStream = false;
     return batches;

@@ -41,8 +41,7 @@ final class StageReader implements Operator {
       for (ColumnBatch batch : fetched) {
         byteCount += batch.getSerializedSize();
       }
-      // The next pages arrive while these are read.
-      memory.resize(2 * byteCount);
+      memory.resize(byteCount + output.estimateIncomingBytes());
       batches = fetched.iterator();
     }
     return batches.hasNext() ? BatchCodec.decode(batches.next(), types) : null;
