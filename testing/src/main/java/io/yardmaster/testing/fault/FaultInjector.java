@@ -124,7 +124,12 @@ public final class FaultInjector {
     return () -> killMember(member).close();
   }
 
+  /** Prefers the file that the environment variable {@code YARDMASTER_FAKETIME_LIBRARY} names. */
   public static Optional<Path> findFaketimeLibrary() {
+    String configuredPath = System.getenv("YARDMASTER_FAKETIME_LIBRARY");
+    if (configuredPath != null) {
+      return Optional.of(Path.of(configuredPath)).filter(Files::exists);
+    }
     return Stream.of("lib/x86_64-linux-gnu", "lib/aarch64-linux-gnu", "lib64", "lib")
         .map(directory -> Path.of("/usr", directory, "faketime/libfaketimeMT.so.1"))
         .filter(Files::exists)
