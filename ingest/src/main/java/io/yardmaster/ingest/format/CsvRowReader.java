@@ -161,16 +161,20 @@ final class CsvRowReader {
   }
 
   private String handleQuotes(String value, int valueIndex) throws InvalidRowException {
-    if (value.length() < 2 || value.charAt(0) != '"' || !value.endsWith("\"")) {
+    if (!value.startsWith("\"")) {
       return value;
     }
-    if (format.quoteHandling() == QuoteHandling.REJECT && quotedParser == null) {
+    boolean quoted = value.length() > 1 && value.endsWith("\"");
+    // An unclosed quote is the start of a quoted field that a separator or a line break has split.
+    if (format.quoteHandling() == QuoteHandling.REJECT
+        && quotedParser == null
+        && (quoted || CharMatcher.is('"').countIn(value) % 2 == 1)) {
       throw new InvalidRowException(
           ("column %s has the quoted value %s; set the header enclose:\" to remove the quotes, or"
                   + " trim_double_quotes:false to store them")
               .formatted(fields.names().get(fieldIndexes[valueIndex]), abbreviateText(value)));
     }
-    return format.quoteHandling() == QuoteHandling.TRIM
+    return quoted && format.quoteHandling() == QuoteHandling.TRIM
         ? value.substring(1, value.length() - 1)
         : value;
   }

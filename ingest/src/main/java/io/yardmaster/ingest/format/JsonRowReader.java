@@ -84,7 +84,7 @@ final class JsonRowReader {
         }
         consumer.rejectRow(
             currentLineNumber,
-            "invalid JSON with read_json_by_line:true: " + e.getOriginalMessage(),
+            "invalid JSON with read_json_by_line:true: " + describeError(e),
             line);
       }
     }
@@ -157,10 +157,15 @@ final class JsonRowReader {
     return !path.isEmpty() && path.getFirst() instanceof Index;
   }
 
+  /** Leaves out Jackson's advice on its own options, which a client cannot set. */
+  private static String describeError(JsonProcessingException error) {
+    return error.getOriginalMessage().replaceFirst("(: enable `| \\(not recognized as one).*", "");
+  }
+
   private static YardmasterException createSyntaxError(long line, JsonProcessingException cause) {
     return new YardmasterException(
         ErrorCode.INVALID_DATA,
-        "Line %d: invalid JSON: %s".formatted(line, cause.getOriginalMessage()),
+        "Line %d: invalid JSON: %s".formatted(line, describeError(cause)),
         cause);
   }
 }

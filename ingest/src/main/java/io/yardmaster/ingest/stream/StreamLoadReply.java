@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +61,13 @@ public record StreamLoadReply(
 
   /** Returns whether the load may or may not take effect, which is an HTTP 503 (S5). */
   public boolean isOutcomeUnknown() {
-    return outcome instanceof Failed(YardmasterException failure)
-        && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    return findFailure(ErrorCode.OUTCOME_UNKNOWN).isPresent();
+  }
+
+  public Optional<YardmasterException> findFailure(ErrorCode code) {
+    return outcome instanceof Failed(YardmasterException failure) && failure.getCode() == code
+        ? Optional.of(failure)
+        : Optional.empty();
   }
 
   public boolean isRetryable() {

@@ -4,7 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.stream.StreamLoadReply;
 import io.yardmaster.ingest.stream.StreamLoadRequest;
 import io.yardmaster.ingest.stream.StreamLoader;
@@ -17,6 +19,7 @@ import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -75,6 +78,10 @@ final class StreamLoadRoutes {
 
   private HttpReply toHttpReply(
       StreamLoadRequest request, StreamLoadReply reply, boolean encrypted) {
+    Optional<YardmasterException> denial = reply.findFailure(ErrorCode.ACCESS_DENIED);
+    if (denial.isPresent()) {
+      throw denial.get(); // Doris answers it like a wrong password.
+    }
     String errorUrl = null;
     if (reply.rows().getFilteredCount() > 0) {
       String id = UUID.randomUUID().toString();
