@@ -1,0 +1,161 @@
+package io.yardmaster.ingest.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import com.google.common.base.Splitter;
+import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.RowConsumer;
+import io.yardmaster.ingest.format.TextRow;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Reads bodies with the fields id and note. Headers are written as "name:value name:value". */
+class InputFormatTest {
+  private static final String COMMAS = "column_separator:,";
+  private static final String QUOTED = COMMAS + " enclose:\"";
+  private static final String NAMED = COMMAS + " format:csv_with_names";
+  private static final String JSON = "format:json";
+
+  static Stream<Arguments> listValidBodies() {
+    return Stream.of(
+        arguments("", "1\ta\n2\t\\N", "1|a 2|null"),
+        arguments(COMMAS, "\uFEFF1,é\r\n\r\n \r\n2,\r\n", "1|é 2|"),
+        arguments("column_separator:\\x0102 line_delimiter:||", "1\u0001\u0002a\nb||", "1|a\nb"),
+        arguments(QUOTED, "1,\"a,\"\"b\"\"\"\n\"2\",\"\\N\"", "1|a,\"b\" 2|\\N"),
+        arguments(QUOTED, "1,\"a\r\n\n\"\"b\"\n2,5\" disk\n", "1|a\r\n\n\"b 2|5\" disk"),
+        arguments(QUOTED + " escape:\\", "1,\"a\\\"b\\\\\"", "1|a\"b\\"),
+        arguments(QUOTED + " escape:none", "1,\"C:\\\"", "1|C:\\"),
+        arguments("column_separator::: enclose:'", "'1'::'a::\uE000\nb'", "1|a::\uE000\nb"),
+        arguments(COMMAS + " trim_double_quotes:true", "1,\"a\"", "1|a"),
+        arguments(COMMAS + " trim_double_quotes:false", "1,\"a\"", "1|\"a\""),
+        arguments(NAMED + " skip_lines:1", "Title\n\"Note\", ID\na,1", "1|a"),
+        arguments(NAMED + "_and_types", "id\nint\n1", "1|missing"),
+        arguments(JSON, "{\"ID\":1,\"other\":[2]}\n{\n\"id\":2,\"note\":null}", "1|missing 2|null"),
+        arguments(
+            JSON,
+            "[{\"id\":12345678901234567890.10,\"note\":{\"a\":[1.0]}}]",
+            "12345678901234567890.10|{\"a\":[1.0]}"),
+        arguments(
+            JSON + " json_root:$.rows jsonpaths:[\"$.a[1]\",\"$.a\"]",
+            "{\"x\":{},\"rows\":[{\"a\":[1,2]}]}",
+            "2|[1,2]"),
+        arguments(JSON + " line_delimiter:;", "{\"id\":1};{\"id\":2}", "1|missing 2|missing"),
+        arguments(JSON + " compress_type:gz", "", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listValidBodies")
+  void readsRows(String headers, String body, String expectedRows) throws IOException {
+    assertThat(readRows(headers, body.getBytes(UTF_8))).isEqualTo(expectedRows);
+  }
+
+  static Stream<Arguments> listInvalidBodies() {
+    return Stream.of(
+        arguments(
+            "",
+            "1\ta\n2;b",
+            "Line 2: the row has 1 columns, expected 2; set the header column_separator:;"),
+        arguments(COMMAS, "1,\"a\"", "enclose:\""),
+        arguments(COMMAS, "1,\"a,b\"", "enclose:\""),
+        arguments(COMMAS, "1,a\r2,b\r", "line_delimiter:\\r"),
+        arguments(COMMAS, "note,id\na,1", "format:csv_with_names"),
+        arguments(COMMAS, "1,a\n,", "Line 2: every field is empty"),
+        arguments(COMMAS + " skip_lines:1", "note,id\na,1", "in another order"),
+        arguments(NAMED, "id,remark\n1,a", "expected distinct names from [id, note]"),
+        arguments(QUOTED, "1,\"a\n2,b", "Lines 1 to 2: a quote is never closed"),
+        arguments(QUOTED, "1,\"a\"b", "a closing quote is followed by more text"),
+        arguments(QUOTED, "1,\"a\\\\b\"", "escape:none"),
+        arguments(JSON, "{\"id\":1,\"ntoe\":\"a\"}", "column note is missing"),
+        arguments(JSON, "{\"id\":1,\"Id\":2}", "several keys match column id"),
+        arguments(JSON, "{\"rows\":[]}", "json_root"),
+        arguments(JSON, "[{\"id\":1},\n{\"id\":2}", "Line 2: invalid JSON"),
+        arguments(JSON, "{\"id\":" + "[".repeat(200), "nesting depth"),
+        arguments(JSON + " jsonpaths:[\"$.a[*]\"]", "", "Unsupported JSON path"),
+        arguments("format:parquet", "", "Unsupported header format:parquet"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidBodies")
+  void namesCauseOfRejection(String headers, String body, String expectedMessage) {
+    assertThatThrownBy(() -> readRows(headers, body.getBytes(UTF_8)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsOtherEncodingsAndOversizedLines() {
+    assertThatThrownBy(() -> readRows("", new byte[] {'1', '\t', (byte) 0xE9}))
+        .hasMessageContaining("not valid UTF-8");
+    assertThatThrownBy(() -> readRows("", new byte[TextRow.MAX_BYTES + 1]))
+        .hasMessageContaining("maxRowBytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gz, gz", "bz2, bzip2", "lz4, lz4-framed", "deflate, deflate"})
+  void readsCompressedBodyAndRejectsItTruncated(String type, String compressorName)
+      throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (OutputStream output =
+        new CompressorStreamFactory().createCompressorOutputStream(compressorName, body)) {
+      output.write("1\ta\n2\tb\n".getBytes(UTF_8));
+    }
+    byte[] truncated = Arrays.copyOf(body.toByteArray(), body.size() - 3);
+
+    assertThat(readRows("compress_type:" + type, body.toByteArray())).isEqualTo("1|a 2|b");
+    assertThatThrownBy(() -> readRows("compress_type:" + type, truncated))
+        .isInstanceOf(IOException.class);
+  }
+
+  /** Delivers the body three bytes at a time, so that delimiters and characters are split. */
+  private static String readRows(String headers, byte[] body) throws IOException {
+    FormatHeaders format =
+        new FormatHeaders(
+            new HeaderReader(
+                Splitter.on(' ')
+                    .omitEmptyStrings()
+                    .withKeyValueSeparator(Splitter.on(':').limit(2))
+                    .split(headers)));
+    InputStream input =
+        new ByteArrayInputStream(body) {
+          @Override
+          public synchronized int read(byte[] destination, int offset, int length) {
+            return super.read(destination, offset, Math.min(length, 3));
+          }
+        };
+    StringJoiner rows = new StringJoiner(" ");
+    RowConsumer consumer =
+        new RowConsumer() {
+          @Override
+          public void acceptRow(long lineNumber, TextRow row) {
+            rows.add(row.getValue(0) + "|" + (row.isPresent(1) ? row.getValue(1) : "missing"));
+          }
+
+          @Override
+          public void rejectRow(long lineNumber, String reason, String rowText) {
+            throw new IllegalArgumentException("Line " + lineNumber + ": " + reason);
+          }
+        };
+    format
+        .readFormat()
+        .readRows(
+            format.readCompression().decompressStream(input),
+            new InputFields(List.of("id", "note"), false),
+            consumer);
+    return rows.toString();
+  }
+}

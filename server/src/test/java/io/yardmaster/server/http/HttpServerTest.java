@@ -1,0 +1,107 @@
+package io.yardmaster.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Settings;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpServerTest {
+  private static final String PUT = "PUT /count/a%20b HTTP/1.1\r\n";
+  private static final String CLOSE = "Connection: close\r\n\r\n";
+
+  private final CompletableFuture<IOException> bodyFailure = new CompletableFuture<>();
+  private HttpServer server;
+  private Socket socket;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    HttpRouter router = new HttpRouter();
+    router.addRoute("PUT", "/count/{name}", this::countBytes);
+    server =
+        HttpServer.start(
+            Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"), router);
+    socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setSoTimeout(60_000);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    socket.close();
+    server.close();
+  }
+
+  @Test
+  void sendsContinueBeforeChunkedBody() throws IOException {
+    sendText(PUT + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n" + CLOSE);
+    assertThat(socket.getInputStream().readNBytes(21))
+        .asString(UTF_8)
+        .isEqualTo("HTTP/1.1 100 Continue");
+
+    sendText("3\r\nabc\r\n2\r\nde\r\n0\r\n\r\n");
+
+    assertThat(readUntilClosed()).endsWith("a b=5");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAndDiscardsUnreadBodies() throws IOException {
+    String largeBody = "Content-Length: 3000000\r\n\r\n" + "x".repeat(3_000_000);
+
+    sendText(
+        "PUT /unknown HTTP/1.1\r\n"
+            + largeBody
+            + PUT
+            + largeBody
+            + "GET /count/x HTTP/1.1\r\n"
+            + CLOSE);
+
+    assertThat(readUntilClosed())
+        .containsSubsequence("404 Not Found", "a b=3000000", "405 Method Not Allowed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Content-Length: 200000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n186a0\r\n"})
+  void truncatedBodyNeverEndsNormally(String framing) throws Exception {
+    sendText(PUT + framing + "x".repeat(100_000) + "\r\n");
+    socket.shutdownOutput();
+
+    assertThat(bodyFailure.get(1, TimeUnit.MINUTES)).hasMessageContaining("truncated");
+  }
+
+  @Test
+  void refusesMalformedRequest() throws IOException {
+    sendText(PUT + "Content-Length: many\r\n\r\n");
+
+    assertThat(readUntilClosed()).startsWith("HTTP/1.1 400");
+  }
+
+  private CompletableFuture<HttpReply> countBytes(HttpCall call) {
+    try {
+      long byteCount = call.body().transferTo(OutputStream.nullOutputStream());
+      return HttpReply.ofText(200, call.getPathParameter("name") + "=" + byteCount).toFuture();
+    } catch (IOException e) {
+      bodyFailure.complete(e);
+      return HttpReply.ofText(400, "").toFuture();
+    }
+  }
+
+  private void sendText(String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  private String readUntilClosed() throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+}
