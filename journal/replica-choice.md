@@ -1,0 +1,39 @@
+# Replica choice, retries and hedging
+
+## Problem
+
+A call costs a node 150 to 300 microseconds, and scanning one of the benchmark's tablets under 10. So the number of nodes
+that a query calls decides its cost, and the slowest of them its latency.
+
+## Choosing replicas
+
+Choosing the fewest nodes is set cover. Calls for a table of 48 buckets on 300 nodes, with each partition placed
+independently; simulated, mean of five placements:
+
+| Partitions | A random replica | One pass (chosen) | Full greedy cover |
+|---|---|---|---|
+| 1 | 48 | 48 | 48 |
+| 4 | 152 | 94 | 86 |
+| 7 | 212 | 118 | 105 |
+| 105 | 300 | 244 | 216 |
+
+The one-pass rule takes a node that is already called, else the one with most unassigned tablets. It is within 13% of the
+full greedy cover, needs no priority queue, and has room for two more criteria: a node's health, and a cap of 100,000 rows
+before work spreads out. Without the cap, a cluster of three nodes would run a whole TPC-H query on one of them.
+
+The table also shows that no choice repairs a placement that scatters a table. That gain belongs to placement.
+
+## Counting a tablet once
+
+The unit of a retry is the tablet, since the other replicas of a node's tablets are on different nodes. A fragment and its
+replacements race to their first pages, and only one side reaches the output. Deciding at the last page would need unbounded
+buffers. Deciding by tablet would need `tablet_id` in every partial aggregate.
+
+A refusal rules out only the replicas that it names. Ruling out the node would refuse queries needlessly: tablet A may lag on
+the node that has the last good replica of tablet B.
+
+## Hedging
+
+A fixed delay is too long for a look-up and duplicates every large scan. The delay is four times the recent mean latency, and
+a stage hedges only once half of its fragments have answered. A budget of one hedge in 20 calls keeps an overload, in which
+everything is slow, from doubling itself. A stage has one timer, not one for each fragment.
