@@ -26,12 +26,18 @@ public final class MemoryStore implements KeyValueStore {
     return entries.get(key);
   }
 
-  @Override
+  @SuppressWarnings("MissingOverride")
   public List<ByteString> scanPrefix(ByteString prefix, int limit) {
-    return entries.tailMap(prefix).entrySet().stream()
+    return scanPrefix(prefix, prefix, limit).stream().map(Map.Entry::getValue).toList();
+  }
+
+  @SuppressWarnings("MissingOverride")
+  public List<Map.Entry<ByteString, ByteString>> scanPrefix(
+      ByteString prefix, ByteString startKey, int limit) {
+    return entries.tailMap(startKey).entrySet().stream()
         .takeWhile(entry -> entry.getKey().startsWith(prefix))
         .limit(limit)
-        .map(Map.Entry::getValue)
+        .map(Map.Entry::copyOf)
         .toList();
   }
 
