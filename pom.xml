@@ -29,6 +29,7 @@
     <module>simulator</module>
     <module>distribution</module>
     <module>acceptance</module>
+    <module>flink-acceptance</module>
   </modules>
 
   <properties>
