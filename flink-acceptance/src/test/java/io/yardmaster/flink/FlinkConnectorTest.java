@@ -2,6 +2,8 @@ package io.yardmaster.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** Streams the ids 0, 1, 2, ... through the real connector, with a fault between checkpoints. */
 class FlinkConnectorTest {
@@ -55,6 +58,10 @@ class FlinkConnectorTest {
 
   @BeforeAll
   static void startCluster() {
+    // Flink warns of a metric name collision at every checkpoint.
+    ((LoggerContext) LoggerFactory.getILoggerFactory())
+        .getLogger("org.apache.flink")
+        .setLevel(Level.ERROR);
     cluster = TestCluster.builder().setNodeCount(3).start();
     cluster.getClient(0).executeSql("CREATE DATABASE flink");
   }

@@ -90,7 +90,8 @@ public final class PartitionRouter {
     return equal;
   }
 
-  private static PartitionKey createKey(Batch keys, int row) {
+  /** Returns the key of one row of {@code keys}, which has the partition columns in order. */
+  public static PartitionKey createKey(Batch keys, int row) {
     PartitionKey.Builder key = PartitionKey.newBuilder();
     for (int index = 0; index < keys.getColumnCount(); index++) {
       Vector column = keys.getColumn(index);
