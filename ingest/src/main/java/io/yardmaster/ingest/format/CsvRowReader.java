@@ -244,14 +244,9 @@ final class CsvRowReader {
   }
 
   private boolean namesAllFields() {
-    // The first test spares an ordinary first row the comparison of names.
     return values.size() == fields.getCount()
-        && values.stream().allMatch(CsvRowReader::canBeName)
+        && values.stream().allMatch(value -> value != null && fields.findIndex(value) >= 0)
         && areDistinctFields(findFieldIndexes());
-  }
-
-  private static boolean canBeName(@Nullable String value) {
-    return value != null && !value.isEmpty() && !Character.isDigit(value.charAt(0));
   }
 
   private int[] findFieldIndexes() {
