@@ -60,6 +60,7 @@ public final class RepairScheduler {
   private final Set<TabletKey> activeTablets = new HashSet<>();
 
   private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
+  private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
   private int runningCount;
   private int runningMoveCount;
 
@@ -82,6 +83,8 @@ public final class RepairScheduler {
     TabletKey key = new TabletKey(partitionId, bucket);
     Partition partition = term.getImage().partitions().get(partitionId);
     if (partition == null) {
+      interruptedMoves.remove(key);
+      cloneTimeoutCounts.remove(key);
       requestedTablets.remove(key);
       return;
     }
@@ -163,7 +166,7 @@ public final class RepairScheduler {
           while (runningCount < limit && !queue.isEmpty()) {
             TabletKey key = queue.removeFirst();
             if (!activeTablets.contains(key) && requestedTablets.remove(key)) {
-              startRepair(key, null);
+              startRepair(key, interruptedMoves.remove(key));
             }
           }
         });
@@ -172,7 +175,6 @@ public final class RepairScheduler {
         && !queuedMoves.isEmpty()) {
       Move move = queuedMoves.remove();
       if (!activeTablets.contains(move.tablet())) {
-        runningMoveCount++;
         startRepair(move.tablet(), move);
       }
     }
@@ -181,6 +183,9 @@ public final class RepairScheduler {
   private void startRepair(TabletKey key, @Nullable Move move) {
     activeTablets.add(key);
     runningCount++;
+    if (move != null) {
+      runningMoveCount++;
+    }
     TabletRepair repair =
         new TabletRepair(
             context,
@@ -191,6 +196,9 @@ public final class RepairScheduler {
               runningCount--;
               if (move != null) {
                 runningMoveCount--;
+                if (result != TabletRepair.Result.FINISHED) {
+                  interruptedMoves.put(key, move);
+                }
               }
               finishRepair(key, result);
               startRepairs();

@@ -22,6 +22,7 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.CloneReplicaRequest;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -56,6 +57,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
   /** After this many steps the tablet yields to others. */
   private static final int MAX_STEP_COUNT = 32;
 
+  private static final int MAX_REFUSAL_COUNT = 3;
+
   /** How a repair ended. */
   enum Result {
     FINISHED,
@@ -71,6 +74,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final Consumer<Result> callback;
   private long targetVersion;
   private int stepCount;
+  private int refusalCount;
 
   TabletRepair(
       RepairContext context,
@@ -272,16 +276,31 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
   }
 
-  /** A refusal means that the observation is outdated, so the loop continues either way. */
   private void proposeChange(ReplicaChange.Builder change, Runnable onAccepted) {
+    // A pre-committed load can block a removal for an hour, which must not fill the journal.
+    if (!JournalReplay.isAcceptable(term.getHistory(), change.build())) {
+      continueAfterRefusal();
+      return;
+    }
     term.propose(
         JournalRecord.newBuilder().setReplicaChange(change),
         outcome -> {
           if (Term.isAccepted(outcome)) {
             onAccepted.run();
+            observeReplicas();
+          } else {
+            continueAfterRefusal();
           }
-          observeReplicas();
         });
+  }
+
+  /** Most refusals only mean that a load has overtaken the observation. */
+  private void continueAfterRefusal() {
+    if (++refusalCount < MAX_REFUSAL_COUNT) {
+      observeReplicas();
+    } else {
+      callback.accept(Result.RETRY_LATER);
+    }
   }
 
   private void recordDivergence(Tablet tablet, RepairStep step) {

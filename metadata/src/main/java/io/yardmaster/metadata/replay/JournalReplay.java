@@ -12,6 +12,7 @@ import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.ReplicaChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -63,6 +64,17 @@ public final class JournalReplay {
     }
     versionedStore.flush(index);
     return new AppliedEntry(currentImage, outcomes);
+  }
+
+  /** Returns whether replay would accept {@code change} as the next record. Changes nothing. */
+  public static boolean isAcceptable(History history, ReplicaChange change) {
+    try {
+      new ReplicaReplay(new Draft(history, history.image().journalIndex(), 0), change)
+          .applyChange();
+      return true;
+    } catch (YardmasterException e) {
+      return false;
+    }
   }
 
   /** Throws unless this release can read data of {@code formatVersion}. */
