@@ -37,6 +37,14 @@ middle. Loads that share a `TxnId` count as one.
 - **Updates that move a row to another hub cancel out** under a hub filter: adding and removing the
   same row sums to zero, which again gives two solutions. Updates therefore keep hub and customer.
 
+## A false alarm
+
+The first runs on 32 cores reported 4 misranked top-10 answers in 67,000, all on UNIQUE tables. The
+checker had ignored overlapping loads that touch none of the ten returned groups, on the guess that
+a load can only raise a group. An upsert can lower one, and so remove it from the result without
+leaving a trace there. Such loads now count for the groups that they lower. A test shows that the
+same answer still fails if the upsert does not overlap the query or does not lower the group enough.
+
 ## Limits
 
 Two overlapping queries that see incomparable sets of overlapping loads are caught only if the

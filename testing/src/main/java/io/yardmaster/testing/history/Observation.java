@@ -21,6 +21,9 @@ final class Observation {
   private final List<Transaction> candidates = new ArrayList<>();
   private final List<Digest> candidateDigests = new ArrayList<>();
 
+  /** Concurrent transactions that change no returned group, so the answer does not reveal them. */
+  private final List<Transaction> undetectableTransactions = new ArrayList<>();
+
   /** The part of the answer that concurrent transactions must account for. */
   private final Digest remainder;
 
@@ -34,7 +37,9 @@ final class Observation {
             .minus(model.computeDigest(record.query(), record.answer().ranking()));
     for (Transaction transaction : concurrentTransactions) {
       Digest digest = computeContribution(transaction);
-      if (!digest.equals(Digest.EMPTY)) {
+      if (digest.equals(Digest.EMPTY)) {
+        undetectableTransactions.add(transaction);
+      } else {
         candidates.add(transaction);
         candidateDigests.add(digest);
       }
@@ -86,7 +91,8 @@ final class Observation {
     if (record.query().shape() != QueryShape.TOP_CUSTOMERS_OF_HUB) {
       return Optional.empty();
     }
-    List<RankedGroup> expected = model.computeRanking(record.query(), seen);
+    List<RankedGroup> expected =
+        model.computeRanking(record.query(), seen, undetectableTransactions);
     return expected.equals(record.answer().ranking())
         ? Optional.empty()
         : Optional.of(

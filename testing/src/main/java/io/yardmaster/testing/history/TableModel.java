@@ -68,8 +68,13 @@ final class TableModel {
     return sum;
   }
 
-  /** Returns the answer to a top-N query on this state plus {@code additionalTransactions}. */
-  List<RankedGroup> computeRanking(Query query, List<Transaction> additionalTransactions) {
+  /**
+   * Returns the answer to a top-N query on this state plus {@code seenTransactions}. An upsert in
+   * {@code optionalTransactions} may have lowered a group out of the ranking, so these count for
+   * the groups whose weight they lower.
+   */
+  List<RankedGroup> computeRanking(
+      Query query, List<Transaction> seenTransactions, List<Transaction> optionalTransactions) {
     Int2LongOpenHashMap weights = new Int2LongOpenHashMap();
     for (Cell cell : listCells(query)) {
       Int2LongOpenHashMap cellWeights = rankingWeights.get(cell);
@@ -79,13 +84,12 @@ final class TableModel {
             .fastForEach(entry -> weights.addTo(entry.getIntKey(), entry.getLongValue()));
       }
     }
-    for (Transaction transaction : additionalTransactions) {
-      transaction.forEachChange(
-          (row, sign) -> {
-            if (query.selectsRow(row)) {
-              weights.addTo(query.shape().getGrouping().getValue(row), sign * row.weightGrams());
-            }
-          });
+    for (Transaction transaction : seenTransactions) {
+      computeWeightChanges(query, transaction).forEach(weights::addTo);
+    }
+    for (Transaction transaction : optionalTransactions) {
+      computeWeightChanges(query, transaction)
+          .forEach((key, change) -> weights.addTo(key, Math.min(0, change)));
     }
     TreeSet<RankedGroup> ranking = new TreeSet<>();
     for (Int2LongMap.Entry entry : weights.int2LongEntrySet()) {
@@ -95,6 +99,18 @@ final class TableModel {
       }
     }
     return List.copyOf(ranking);
+  }
+
+  private static Map<Integer, Long> computeWeightChanges(Query query, Transaction transaction) {
+    Map<Integer, Long> changes = new HashMap<>();
+    transaction.forEachChange(
+        (row, sign) -> {
+          if (query.selectsRow(row)) {
+            changes.merge(
+                query.shape().getGrouping().getValue(row), sign * row.weightGrams(), Long::sum);
+          }
+        });
+    return changes;
   }
 
   private static List<Cell> listCells(Query query) {

@@ -4,6 +4,7 @@ import static io.yardmaster.testing.history.LoadRecord.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.testing.history.Violation.Kind;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -11,6 +12,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryTest {
   private static final Query TOTALS =
@@ -98,6 +101,38 @@ class HistoryTest {
     recordQuery(20, 30);
 
     assertThat(findViolations()).containsExactly(Kind.STALE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "0, 200, 1", "30, 1, 1"})
+  void acceptsTopGroupsWithoutLeaderOnlyIfConcurrentUpsertLowersItEnough(
+      long upsertDelayNanos, int newWeight, int expectedViolationCount) {
+    List<Row> rows =
+        IntStream.rangeClosed(0, 10)
+            .mapToObj(key -> new Row(0, key, 0, key, 0, 1, 100 - key, key))
+            .toList();
+    RowChanges preload = new RowChanges();
+    rows.forEach(preload.added()::add);
+    history.recordLoad(new LoadRecord("shipments", "preload", preload, 0, 1, Set.of()));
+    RowChanges upsert = new RowChanges();
+    upsert.removed().add(rows.getFirst());
+    upsert.added().add(new Row(0, 0, 0, 0, 0, 1, newWeight, 77));
+    history.recordLoad(
+        new LoadRecord("shipments", "upsert", upsert, 5 + upsertDelayNanos, 100, Set.of()));
+    List<Row> returned = rows.subList(1, 11);
+    Answer answer =
+        new Answer(
+            returned.stream()
+                .map(row -> Digest.ofRow(Dimension.CUSTOMER, row, 1))
+                .reduce(Digest.EMPTY, Digest::plus),
+            returned.stream()
+                .map(row -> new RankedGroup(row.customer(), row.weightGrams()))
+                .toList());
+    Query query = new Query("shipments", QueryShape.TOP_CUSTOMERS_OF_HUB, List.of(0), 0, 0);
+    history.recordQuery(new QueryRecord(query, "coordinator", 10, 20, answer, false));
+
+    assertThat(findViolations())
+        .isEqualTo(Collections.nCopies(expectedViolationCount, Kind.MISRANKED));
   }
 
   private Digest recordLoad(long sentNanos, long visibleNanos, Long... transactionIds) {
