@@ -61,10 +61,12 @@ insertStatement
     (('VALUES' | 'VALUE') insertRow (',' insertRow)* | query)
   ;
 
-insertRow: '(' insertValue (',' insertValue)* ')';
+insertRow locals [java.util.List<io.yardmaster.sql.tree.SqlExpression> values]
+  : '(' insertValue (',' insertValue)* ')'
+  ;
 
-// A constant is also an expression; the first alternative saves eight tree nodes for each value.
-insertValue: constantValue | expression | 'DEFAULT';
+// A literal is also an expression; the first two alternatives save eight tree nodes for each value.
+insertValue: '-'? number=(INTEGER_LITERAL | DECIMAL_LITERAL) | STRING_LITERAL | expression | 'DEFAULT';
 
 updateStatement
   : 'UPDATE' qualifiedName ('AS'? alias=identifier)? 'SET' columnAssignment (',' columnAssignment)*

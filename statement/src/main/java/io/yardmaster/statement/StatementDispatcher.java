@@ -6,10 +6,11 @@ import static io.yardmaster.sql.Syntax.getSourceText;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.InsertRows;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlTextParser;
-import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AccountStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
@@ -47,6 +48,7 @@ final class StatementDispatcher {
   private final LoadService loads;
   private final SessionStatements sessionStatements;
   private final ReadStatements readStatements;
+  private final TreeMemory treeMemory = new TreeMemory(Runtime.getRuntime().maxMemory() / 4);
 
   StatementDispatcher(
       SqlTextParser parser,
@@ -69,10 +71,15 @@ final class StatementDispatcher {
     }
     sessionStatements.applyVariableHints(context);
     if (context.getText().isQuery()) {
-      return queries.sendResult(context, queries.planStatement(context), sink);
+      QueryPlan plan =
+          treeMemory.runReserved(context.getText(), () -> queries.planStatement(context));
+      return queries.sendResult(context, plan, sink);
     }
-    StandaloneStatementContext statement =
-        parser.parse(context.getText(), SqlParser::standaloneStatement);
+    return treeMemory.runReserved(context.getText(), () -> parseAndExecute(context, sink));
+  }
+
+  private StatementResult parseAndExecute(StatementContext context, ResultSink sink) {
+    StandaloneStatementContext statement = InsertRows.parseStatement(parser, context.getText());
     if (statement.unsupportedStatement() != null) {
       throw createUnsupportedError(getSourceText(statement.unsupportedStatement()));
     }
@@ -90,11 +97,14 @@ final class StatementDispatcher {
   /** Checks a statement without running it. Only the columns of a query are known in advance. */
   List<ResultColumn> describeStatement(StatementContext context) {
     if (!context.getText().isQuery()) {
-      parser.parse(context.getText(), SqlParser::standaloneStatement);
+      treeMemory.runReserved(
+          context.getText(), () -> InsertRows.parseStatement(parser, context.getText()));
       return List.of();
     }
     try {
-      return queries.planStatement(context).columns();
+      return treeMemory
+          .runReserved(context.getText(), () -> queries.planStatement(context))
+          .columns();
     } catch (YardmasterException e) {
       // NULL stands in for each parameter, which LIMIT and some functions refuse.
       boolean mayDependOnParameters =

@@ -24,6 +24,7 @@ import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
+import io.yardmaster.statement.support.MemoryBudget;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.Optional;
@@ -114,7 +115,7 @@ public final class MysqlServer implements AutoCloseable {
         tls.isPresent() && settings.get(SecuritySettings.CLIENT_TLS_REQUIRED),
         new PasswordKeyPair(),
         new SecureRandom(),
-        new MemoryBudget("long statements", heapBytes / 4),
-        new MemoryBudget("prepared statements", heapBytes / 8));
+        new MemoryBudget("long statements", heapBytes / 8),
+        new MemoryBudget("prepared statements", heapBytes / 16));
   }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.statement.support.MemoryBudget;
 import java.time.Duration;
 
 /** Blocking packet input and output for one connection's thread. */

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
+import io.yardmaster.statement.support.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

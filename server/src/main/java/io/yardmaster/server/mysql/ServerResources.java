@@ -3,6 +3,7 @@ package io.yardmaster.server.mysql;
 import io.netty.handler.ssl.SslContext;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.security.Authenticator;
+import io.yardmaster.statement.support.MemoryBudget;
 import java.security.SecureRandom;
 import java.util.Optional;
 

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.grammar.SqlLexer;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -9,6 +10,7 @@ import org.antlr.v4.runtime.misc.Interval;
 
 /** Finds SET_VAR hints. To the lexer they are comments, so they lie in the gaps between tokens. */
 final class VariableHints {
+  private static final int MAX_LENGTH = 4_096;
   private static final String HINT_START = "/*+";
   private static final Pattern SET_VAR = Pattern.compile("(?i)\\bSET_VAR\\s*+\\(([^()]*+)\\)");
 
@@ -34,6 +36,7 @@ final class VariableHints {
       }
       gapStart = token.getStopIndex() + 1;
     } while (token.getType() != Token.EOF);
+    SqlLimits.checkLimit("the length of the SET_VAR hints", assignments.length(), MAX_LENGTH);
     return assignments.toString();
   }
 }

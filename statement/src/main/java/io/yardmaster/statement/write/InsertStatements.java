@@ -24,11 +24,10 @@ import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.QueryResult;
-import io.yardmaster.sql.SyntaxTreeBuilder;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
-import io.yardmaster.sql.grammar.SqlParser.InsertValueContext;
+import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.TableDecoder;
 import io.yardmaster.statement.read.QueryRunner;
@@ -145,7 +144,7 @@ public final class InsertStatements {
     BatchBuilder batch = new BatchBuilder(Collections.nCopies(columns.size(), Types.STRING));
     while (rows.hasNext() && batch.getRetainedBytes() < MAX_VALUES_BATCH_BYTES) {
       InsertRowContext row = rows.next();
-      List<InsertValueContext> values = row.insertValue();
+      List<SqlExpression> values = row.values;
       if (values.size() != columns.size()) {
         throw createError(
             ErrorCode.INVALID_ARGUMENT,
@@ -162,20 +161,19 @@ public final class InsertStatements {
     return batch.build();
   }
 
-  private @Nullable String evaluateValue(InsertValueContext value, ColumnDefinition column) {
+  private @Nullable String evaluateValue(@Nullable SqlExpression value, ColumnDefinition column) {
     DataType type = column.getColumn().getType();
-    if (value.constantValue() != null) {
-      return Clauses.decodeConstant(value.constantValue());
+    if (value instanceof SqlExpression.Constant literal
+        && (literal.value() == null || literal.value() instanceof String)) {
+      return (String) literal.value();
     }
     Expr.Constant constant =
-        value.expression() == null
+        value == null
             ? new Expr.Constant(
                 type,
                 RowConverter.getDefault(
                     column, context.getStartTime(), context.getVariables().getTimeZone()))
-            : queries.evaluateConstant(
-                context,
-                new SyntaxTreeBuilder(context.getText()).buildExpression(value.expression()));
+            : queries.evaluateConstant(context, value);
     return constant.value() == null ? null : TextCodec.format(constant.value(), constant.type());
   }
 }

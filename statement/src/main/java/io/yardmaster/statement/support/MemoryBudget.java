@@ -1,4 +1,4 @@
-package io.yardmaster.server.mysql;
+package io.yardmaster.statement.support;
 
 import static io.yardmaster.statement.support.Errors.createError;
 
@@ -9,19 +9,19 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /** A share of the heap that connections reserve from, in arrival order. Thread-safe. */
-final class MemoryBudget {
+public final class MemoryBudget {
   private final String purpose;
   private final int capacityBytes;
   private final Semaphore availableBytes;
 
-  MemoryBudget(String purpose, long capacityBytes) {
+  public MemoryBudget(String purpose, long capacityBytes) {
     this.purpose = purpose;
     this.capacityBytes = Ints.saturatedCast(capacityBytes);
     this.availableBytes = new Semaphore(this.capacityBytes, /* fair= */ true);
   }
 
   /** A request above the capacity takes all of it. Throws {@code OVERLOADED} at the timeout. */
-  void reserveBytes(long byteCount, Duration timeout) {
+  public void reserveBytes(long byteCount, Duration timeout) {
     if (!Uninterruptibles.tryAcquireUninterruptibly(
         availableBytes, limitToCapacity(byteCount), timeout)) {
       throw createError(
@@ -33,7 +33,7 @@ final class MemoryBudget {
     }
   }
 
-  void releaseBytes(long byteCount) {
+  public void releaseBytes(long byteCount) {
     availableBytes.release(limitToCapacity(byteCount));
   }
 

@@ -1,0 +1,99 @@
+package io.yardmaster.sql;
+
+import com.google.common.collect.Iterables;
+import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
+import io.yardmaster.sql.grammar.SqlParser.InsertValueContext;
+import io.yardmaster.sql.grammar.SqlParser.StandaloneStatementContext;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ErrorNode;
+import org.antlr.v4.runtime.tree.ParseTreeListener;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the parse tree of a long INSERT small. A parse tree takes several times the memory of a
+ * syntax tree, so each row is converted as soon as it is parsed, and its subtree is dropped.
+ */
+public final class InsertRows implements ParseTreeListener {
+  private static final int INSERT = SqlText.findTokenType("INSERT");
+  private static final int VALUES = SqlText.findTokenType("VALUES");
+  private static final int LEFT_PARENTHESIS = SqlText.findTokenType("(");
+  private static final int RIGHT_PARENTHESIS = SqlText.findTokenType(")");
+
+  private final SyntaxTreeBuilder trees;
+
+  private InsertRows(SqlText text) {
+    trees = new SyntaxTreeBuilder(text);
+  }
+
+  /**
+   * Parses any statement but a query. Rows have no children, only {@code values}; DEFAULT is null.
+   */
+  public static StandaloneStatementContext parseStatement(SqlTextParser parser, SqlText text) {
+    return parser.parse(
+        text,
+        generatedParser -> {
+          generatedParser.addParseListener(new InsertRows(text));
+          return generatedParser.standaloneStatement();
+        });
+  }
+
+  /** Returns the most tokens of {@code text} that are in its parse tree at one time. */
+  public static int countTreeTokens(SqlText text) {
+    List<Token> tokens = text.tokens();
+    int valuesIndex =
+        tokens.getFirst().getType() == INSERT
+            ? Iterables.indexOf(tokens, token -> token.getType() == VALUES)
+            : -1;
+    if (valuesIndex < 0) {
+      return tokens.size();
+    }
+    int depth = 0;
+    int rowLength = 0;
+    int maxRowLength = 0;
+    for (Token token : tokens.subList(valuesIndex, tokens.size())) {
+      rowLength = depth == 0 ? 1 : rowLength + 1;
+      maxRowLength = Math.max(maxRowLength, rowLength);
+      if (token.getType() == LEFT_PARENTHESIS) {
+        depth++;
+      } else if (token.getType() == RIGHT_PARENTHESIS) {
+        depth--;
+      }
+    }
+    return valuesIndex + maxRowLength;
+  }
+
+  @Override
+  public void visitTerminal(TerminalNode node) {
+    if (node.getParent() instanceof InsertRowContext row
+        && node.getSymbol().getType() == RIGHT_PARENTHESIS) {
+      List<InsertValueContext> values = row.insertValue();
+      row.values = new ArrayList<>(values.size());
+      values.forEach(value -> row.values.add(convertValue(value)));
+      row.children = null;
+    }
+  }
+
+  @Override
+  public void visitErrorNode(ErrorNode node) {}
+
+  @Override
+  public void enterEveryRule(ParserRuleContext context) {}
+
+  @Override
+  public void exitEveryRule(ParserRuleContext context) {}
+
+  private @Nullable SqlExpression convertValue(InsertValueContext value) {
+    if (value.number != null) {
+      return new SqlExpression.Constant(value.getText()); // The load parses it for its column.
+    }
+    if (value.STRING_LITERAL() != null) {
+      return new SqlExpression.Constant(Syntax.decodeString(value.start));
+    }
+    return value.expression() == null ? null : trees.buildExpression(value.expression());
+  }
+}
