@@ -88,8 +88,10 @@ final class TableModel {
       computeWeightChanges(query, transaction).forEach(weights::addTo);
     }
     for (Transaction transaction : optionalTransactions) {
-      computeWeightChanges(query, transaction)
-          .forEach((key, change) -> weights.addTo(key, Math.min(0, change)));
+      Map<Integer, Long> decreases = computeWeightChanges(query, transaction);
+      decreases.values().removeIf(change -> change >= 0);
+      decreases.keySet().retainAll(weights.keySet());
+      decreases.forEach(weights::addTo);
     }
     TreeSet<RankedGroup> ranking = new TreeSet<>();
     for (Int2LongMap.Entry entry : weights.int2LongEntrySet()) {

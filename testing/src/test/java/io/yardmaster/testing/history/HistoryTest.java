@@ -103,6 +103,16 @@ class HistoryTest {
     assertThat(findViolations()).containsExactly(Kind.STALE);
   }
 
+  @Test
+  void acceptsShortRankingWithoutGroupOfConcurrentLoad() {
+    recordLoad(0, 100);
+    Query query = new Query(TOTALS.table(), QueryShape.TOP_CUSTOMERS_OF_HUB, List.of(0), 0, 0);
+    history.recordQuery(
+        new QueryRecord(query, "coordinator", 10, 20, new Answer(Digest.EMPTY, List.of()), false));
+
+    assertThat(findViolations()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 1, 0", "0, 200, 1", "30, 1, 1"})
   void acceptsTopGroupsWithoutLeaderOnlyIfConcurrentUpsertLowersItEnough(
