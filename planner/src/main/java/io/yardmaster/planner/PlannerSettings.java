@@ -7,7 +7,7 @@ import java.util.List;
 public final class PlannerSettings {
   public static final Setting<Long> PLAN_CACHE_BYTES =
       Setting.ofBytes(
-          "plan_cache_bytes", "32MiB", "Memory for cached query plans; 0 disables the cache.");
+          "plan_cache_bytes", "64MiB", "Memory for cached query plans; 0 disables the cache.");
 
   public static final List<Setting<?>> ALL = List.of(PLAN_CACHE_BYTES);
 

@@ -19,10 +19,7 @@ final class UnknownMetadata extends RelMetadataQuery {
     return null;
   }
 
-  @Override
-  public @Nullable Double getMinRowCount(RelNode node) {
-    return null;
-  }
+  
 
   @Override
   public @Nullable Double getMaxRowCount(RelNode node) {

@@ -1,0 +1,58 @@
+package io.yardmaster.planner;
+
+import io.yardmaster.engine.expression.Expr;
+import java.util.List;
+import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.sql.tree.SqlExpression;
+import io.yardmaster.sql.SqlText;
+import org.junit.jupiter.api.Test;
+import io.yardmaster.engine.type.Types;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+class QueryPlannerTest {
+  private final PlannerFixture fixture = new PlannerFixture();
+
+  @Test
+  void namesResultColumnsAsMysqlDoes() {
+    QueryPlan plan = fixture.planQuery("select e.ID, 1 +  1, 'text', hub AS \"time\" from events e");
+
+    assertThat(plan.columns()).map(ResultColumn::name).containsExactly("ID", "1 +  1", "text", "time");
+    assertThat(plan.columns().getLast().origin().definition().getName()).isEqualTo("hub");
+  }
+
+  @Test
+  void putsUsingColumnsFirstAndLeavesHiddenOnesOut() {
+    fixture.session.createTable("freight.depots", 1, "city STRING, hub INT, __deleted BOOLEAN");
+
+    QueryPlan plan = fixture.planQuery("select *, depots.*, __deleted from depots natural join hubs");
+
+    assertThat(plan.columns()).map(ResultColumn::name).containsExactly("hub", "city", "region", "city", "hub", "__deleted");
+  }
+
+  @Test
+  void resolvesAViewInItsOwnDatabaseAndWithoutTheUsersTablePrivileges() {
+    fixture.session.createView("freight.regions", "select region from hubs");
+    fixture.session.deniedRelations.add("freight.hubs");
+    fixture.session.database = null;
+
+    String plan = fixture.describePlan("with hubs as (select 1) select * from freight.regions");
+
+    assertThat(plan).isEqualTo("hubs[region]");
+  }
+
+  @Test
+  void compilesAPredicateOverNamedColumns() {
+    SqlExpression predicate = fixture.parser.parseExpression(SqlText.tokenize("t.Day < curdate() - interval 1 day"));
+
+    Expr compiled = fixture.planner.compilePredicate(predicate, List.of(new NamedColumn("day", Types.DATE)), List.of(), fixture.session);
+
+    assertThat(PlannerFixture.describeExpression(compiled, List.of("day"))).isEqualTo("less(day, 2024-02-29)");
+  }
+
+  @Test
+  void plansTheWarmUpQueries() {
+    assertThatCode(() -> PlannerWarmUp.planSampleQueries(fixture.parser)).doesNotThrowAnyException();
+  }
+}
