@@ -97,7 +97,7 @@ operand
   ;
 
 primary
-  : (INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL | '?')                   #numberOrParameter
+  : (INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL | HEX_NUMBER | '?')      #numberOrParameter
   | ('_UTF8' | '_UTF8MB4' | '_BINARY')? (STRING_LITERAL+ | HEX_LITERAL)    #stringConstant
   | ('NULL' | 'TRUE' | 'FALSE')                                                  #keywordConstant
   | type=('DATE' | 'TIMESTAMP') STRING_LITERAL                                   #temporalConstant
@@ -168,5 +168,6 @@ unreservedWord
      | '->' | '->>'
      | STRING_LITERAL | HEX_LITERAL | INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL
      | QUOTED_IDENTIFIER | SYSTEM_VARIABLE | MALFORMED_NUMBER | UNTERMINATED_COMMENT | UNEXPECTED_CHARACTER
+     | HEX_NUMBER | RESULT_CHANGING_HINT
      )
   ;

@@ -6,7 +6,9 @@ STRING_LITERAL
   | '"' ('\\' . | '""' | ~["\\])* '"'
   ;
 
-HEX_LITERAL: 'X\'' ([0-9A-F] [0-9A-F])* '\'' | '0X' ([0-9A-F] [0-9A-F])+;
+HEX_LITERAL: 'X\'' ([0-9A-F] [0-9A-F])* '\'';
+
+HEX_NUMBER: '0X' [0-9A-F]+;
 
 INTEGER_LITERAL: DIGITS;
 
@@ -25,6 +27,11 @@ MALFORMED_NUMBER: DIGITS LETTER (LETTER | [0-9])*;
 
 // As in MySQL, 1--1 is a subtraction: a comment needs whitespace after its dashes.
 LINE_COMMENT: ('--' ([ \t] ~[\r\n]* | [\r\n] | EOF) | '#' ~[\r\n]*) -> skip;
+
+// No rule accepts this token. Hints are comments, but one that changes results must not be ignored.
+RESULT_CHANGING_HINT
+  : '/*+' COMMENT_BODY ('TIME_ZONE' | 'SQL_MODE' | 'SQL_SELECT_LIMIT') COMMENT_BODY '*'+ '/'
+  ;
 
 BLOCK_COMMENT: '/*' COMMENT_BODY '*'+ '/' -> skip;
 

@@ -1,15 +1,16 @@
 package io.yardmaster.planner;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDate;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.yardmaster.common.Settings;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.management.ThreadMXBean;
+import io.yardmaster.common.Settings;
 import java.lang.management.ManagementFactory;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Prints the CPU time and allocation from SQL text to logical plan, with and without the cache. */
 @Tag("long")
@@ -31,19 +32,25 @@ class PlannerBenchmarkTest {
       })
   void measuresPlanningCost(String format) {
     List<String> queries =
-        IntStream.range(0, QUERIES_PER_ROUND).mapToObj(index -> format.formatted(index, LocalDate.ofEpochDay(index))).toList();
+        IntStream.range(0, QUERIES_PER_ROUND)
+            .mapToObj(index -> format.formatted(index, LocalDate.ofEpochDay(index)))
+            .toList();
     PlannerFixture cached = new PlannerFixture();
-    PlannerFixture uncached = new PlannerFixture(Settings.DEFAULTS.with(PlannerSettings.PLAN_CACHE_BYTES, "0"));
+    PlannerFixture uncached =
+        new PlannerFixture(Settings.DEFAULTS.with(PlannerSettings.PLAN_CACHE_BYTES, "0"));
 
     System.out.println(format);
     for (int round = -WARM_UP_ROUNDS; round < MEASURED_ROUNDS; round++) {
-      String result = "  uncached: %s, cached: %s".formatted(measureRound(uncached, queries), measureRound(cached, queries));
+      String result =
+          "  uncached: %s, cached: %s"
+              .formatted(measureRound(uncached, queries), measureRound(cached, queries));
       if (round >= 0) {
         System.out.println(result);
       }
     }
 
-    assertThat(cached.getCacheHitCount()).isEqualTo((WARM_UP_ROUNDS + MEASURED_ROUNDS) * QUERIES_PER_ROUND - 1);
+    assertThat(cached.getCacheHitCount())
+        .isEqualTo((WARM_UP_ROUNDS + MEASURED_ROUNDS) * QUERIES_PER_ROUND - 1);
   }
 
   private static String measureRound(PlannerFixture fixture, List<String> queries) {

@@ -1,24 +1,29 @@
 package io.yardmaster.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.yardmaster.engine.expression.Expr;
-import java.util.List;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
-import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.tree.SqlExpression;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.yardmaster.engine.type.Types;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+
 class QueryPlannerTest {
   private final PlannerFixture fixture = new PlannerFixture();
 
   @Test
   void namesResultColumnsAsMysqlDoes() {
-    QueryPlan plan = fixture.planQuery("select e.ID, 1 +  1, 'text', hub AS \"time\" from events e");
+    QueryPlan plan =
+        fixture.planQuery("select e.ID, 1 +  1, 'text', hub AS \"time\" from events e");
 
-    assertThat(plan.columns()).map(ResultColumn::name).containsExactly("ID", "1 +  1", "text", "time");
+    assertThat(plan.columns())
+        .map(ResultColumn::name)
+        .containsExactly("ID", "1 +  1", "text", "time");
     assertThat(plan.columns().getLast().origin().definition().getName()).isEqualTo("hub");
   }
 
@@ -26,9 +31,12 @@ class QueryPlannerTest {
   void putsUsingColumnsFirstAndLeavesHiddenOnesOut() {
     fixture.session.createTable("freight.depots", 1, "city STRING, hub INT, __deleted BOOLEAN");
 
-    QueryPlan plan = fixture.planQuery("select *, depots.*, __deleted from depots natural join hubs");
+    QueryPlan plan =
+        fixture.planQuery("select *, depots.*, __deleted from depots natural join hubs");
 
-    assertThat(plan.columns()).map(ResultColumn::name).containsExactly("hub", "city", "region", "city", "hub", "__deleted");
+    assertThat(plan.columns())
+        .map(ResultColumn::name)
+        .containsExactly("hub", "city", "region", "city", "hub", "__deleted");
   }
 
   @Test
@@ -44,15 +52,20 @@ class QueryPlannerTest {
 
   @Test
   void compilesAPredicateOverNamedColumns() {
-    SqlExpression predicate = fixture.parser.parseExpression(SqlText.tokenize("t.Day < curdate() - interval 1 day"));
+    SqlExpression predicate =
+        fixture.parser.parseExpression(SqlText.tokenize("t.Day < curdate() - interval 1 day"));
 
-    Expr compiled = fixture.planner.compilePredicate(predicate, List.of(new NamedColumn("day", Types.DATE)), List.of(), fixture.session);
+    Expr compiled =
+        fixture.planner.compilePredicate(
+            predicate, List.of(new NamedColumn("day", Types.DATE)), List.of(), fixture.session);
 
-    assertThat(PlannerFixture.describeExpression(compiled, List.of("day"))).isEqualTo("less(day, 2024-02-29)");
+    assertThat(PlannerFixture.describeExpression(compiled, List.of("day")))
+        .isEqualTo("less(day, 2024-02-29)");
   }
 
   @Test
   void plansTheWarmUpQueries() {
-    assertThatCode(() -> PlannerWarmUp.planSampleQueries(fixture.parser)).doesNotThrowAnyException();
+    assertThatCode(() -> PlannerWarmUp.planSampleQueries(fixture.parser))
+        .doesNotThrowAnyException();
   }
 }

@@ -86,6 +86,7 @@ public final class SqlTextParser {
     }
     return switch (error.getOffendingToken().getType()) {
       case Token.EOF -> "unexpected end of the statement";
+      case SqlParser.RESULT_CHANGING_HINT -> "this variable cannot be set in a hint; use SET";
       case SqlParser.UNTERMINATED_COMMENT -> "unterminated comment";
       case SqlParser.UNEXPECTED_CHARACTER -> "unterminated quote or invalid character";
       default -> "unexpected token; a reserved word needs backticks to be used as a name";

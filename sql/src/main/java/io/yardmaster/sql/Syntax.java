@@ -88,7 +88,8 @@ public final class Syntax {
   static @Nullable Object decodeLiteral(Token token) {
     return switch (token.getType()) {
       case SqlLexer.STRING_LITERAL -> decodeString(token);
-      case SqlLexer.HEX_LITERAL -> decodeHex(token);
+      case SqlLexer.HEX_LITERAL -> decodeHexString(token);
+      case SqlLexer.HEX_NUMBER -> decodeHexNumber(token);
       case SqlLexer.INTEGER_LITERAL, SqlLexer.DECIMAL_LITERAL -> decodeExactNumber(token);
       case SqlLexer.DOUBLE_LITERAL -> decodeDouble(token);
       default -> null;
@@ -116,7 +117,16 @@ public final class Syntax {
     return value;
   }
 
-  private static String decodeHex(Token token) {
+  private static Long decodeHexNumber(Token token) {
+    try {
+      return Long.decode(token.getText());
+    } catch (NumberFormatException e) {
+      throw createSyntaxError(
+          token, "the number is out of range for BIGINT; write a string as X'...'");
+    }
+  }
+
+  private static String decodeHexString(Token token) {
     byte[] bytes = HexFormat.of().parseHex(token.getText().substring(2).replace("'", ""));
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

@@ -54,6 +54,7 @@ class SqlTextParserTest {
           select 1 /* open          | near '/* open' at line 1, column 10: unterminated comment
           select $$                 | near '$$' at line 1, column 8
           select 1st                | near '1st' at line 1, column 8
+          select /*+ SET_VAR(time_zone=UTC) */ 1 | cannot be set in a hint
           select 1e999              | out of range for DOUBLE
           select sum(*)             | only COUNT takes *
           select 1 from a left join b | needs ON or USING

@@ -32,7 +32,7 @@ class GeneratedQueryTest {
   private static final List<Integer> LITERAL_VARIANTS = List.of(0, 1, 0);
 
   private static final int MAX_FAILURE_COUNT = 20;
-private static final int QUERIES_PER_DATA_SET = 1_000;
+  private static final int QUERIES_PER_DATA_SET = 1_000;
   private static final Pattern ORDERED_QUERY = Pattern.compile("ORDER BY [^()]*$");
   private static final MathContext COMPARED_DIGITS = new MathContext(9);
 
@@ -52,7 +52,11 @@ private static final int QUERIES_PER_DATA_SET = 1_000;
   @ValueSource(booleans = {true, false})
   void agreesWithDuckDbInALongRun(boolean useCaches) throws SQLException {
     TestCluster.Builder builder =
-        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).useProductionJvmOptions();
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .useProductionJvmOptions()
+            .addCoordinatorJvmOption("-Xmx768m");
     if (!useCaches) {
       builder.putCoordinatorSetting("plan_cache_bytes", "0");
     }
@@ -61,12 +65,13 @@ private static final int QUERIES_PER_DATA_SET = 1_000;
     }
   }
 
-  private void compareAnswers(TestCluster cluster, int queryCount, boolean useResultCache) throws SQLException {
+  private void compareAnswers(TestCluster cluster, int queryCount, boolean useResultCache)
+      throws SQLException {
     while (comparedCount < queryCount && failures.size() < MAX_FAILURE_COUNT) {
       try (JdbcDatabase actual = JdbcDatabase.createOn(cluster);
           JdbcDatabase reference = new JdbcDatabase(DriverManager.getConnection("jdbc:duckdb:"))) {
         actual.executeSql("SET enable_result_cache = " + useResultCache);
-createTables(actual, reference);
+        createTables(actual, reference);
         int lastQuery = Math.min(queryCount, comparedCount + QUERIES_PER_DATA_SET);
         while (comparedCount < lastQuery) {
           compareVariants(actual, reference);
@@ -113,8 +118,16 @@ createTables(actual, reference);
 
   private void compareVariants(JdbcDatabase actual, JdbcDatabase reference) throws SQLException {
     long querySeed = random.nextLong();
-    int previousFailureCount = failures.size(); for (int variant : LITERAL_VARIANTS) { if (failures.size() > previousFailureCount) { return; }
-      for (ModelTable table : ModelTable.values()) { if (random.nextInt(150) == 0) { loadRows(table, 3, actual, reference); } }
+    int previousFailureCount = failures.size();
+    for (int variant : LITERAL_VARIANTS) {
+      if (failures.size() > previousFailureCount) {
+        return;
+      }
+      for (ModelTable table : ModelTable.values()) {
+        if (random.nextInt(150) == 0) {
+          loadRows(table, 3, actual, reference);
+        }
+      }
       Choices choices =
           new Choices(new SplittableRandom(querySeed), new SplittableRandom(~querySeed + variant));
       compareAnswer(
@@ -130,7 +143,8 @@ createTables(actual, reference);
     try {
       String referenceSql = sql.replace("<=>", "IS NOT DISTINCT FROM").replace(" DIV ", " // ");
       expectedRows = formatRows(reference.readRows(referenceSql), isOrdered);
-    } catch (SQLException _) { refusedByReferenceCount++;
+    } catch (SQLException _) {
+      refusedByReferenceCount++;
       return;
     }
     comparedCount++;

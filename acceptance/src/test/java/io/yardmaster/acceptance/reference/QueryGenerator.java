@@ -159,11 +159,10 @@ final class QueryGenerator {
     if (hasKeys) {
       operands.addAll(choices.generateList(2, () -> choices.chooseFrom(input.operands())));
       String keys = operands.stream().map(Operand::sql).distinct().collect(joining(", "));
+      // In a correlated subquery, DuckDB omits the total row of a ROLLUP over no rows.
+      boolean isPlain = !outerColumns.isEmpty() || choices.nextChance(80);
       sql +=
-          " GROUP BY "
-              + (choices.nextChance(85)
-                  ? keys
-                  : choices.chooseText("ROLLUP (", "CUBE (") + keys + ")");
+          " GROUP BY " + (isPlain ? keys : choices.chooseText("ROLLUP (", "CUBE (") + keys + ")");
       if (choices.nextChance(15)) {
         operands.add(new Operand("grouping(" + keys + ")", INTEGER));
       }

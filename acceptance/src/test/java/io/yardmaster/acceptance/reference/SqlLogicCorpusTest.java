@@ -8,11 +8,8 @@ import com.google.common.collect.Multiset;
 import com.google.common.reflect.ClassPath;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
@@ -29,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class SqlLogicCorpusTest {
   private static final Pattern FILES = Pattern.compile(System.getProperty("yardmaster.files", ""));
   private static final int STRIDE = Integer.getInteger("yardmaster.stride", 1);
-  
+
   private static final Pattern INSERT = Pattern.compile("(INSERT INTO \\w+ VALUES)(.*)");
 
   private enum Outcome {
@@ -42,7 +39,6 @@ class SqlLogicCorpusTest {
   }
 
   private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
-  
 
   @Test
   void givesNoWrongAnswer() throws IOException {
@@ -57,11 +53,11 @@ class SqlLogicCorpusTest {
             .setCoordinatorCount(1)
             .setNodeCount(1)
             .useProductionJvmOptions()
+            .addCoordinatorJvmOption("-Xmx768m")
             .start()) {
       files.parallelStream().forEach(file -> runFile(file, cluster));
     }
 
-    
     System.out.printf("files=%d queries=%d %s%n", files.size(), outcomes.size(), outcomes);
     assertThat(outcomes.count(Outcome.WRONG_ANSWER)).isZero();
     assertThat(outcomes.count(Outcome.PASSED)).isGreaterThan(outcomes.size() / 100 * 99);
@@ -80,8 +76,9 @@ class SqlLogicCorpusTest {
         }
       }
     } catch (IOException | SQLException e) {
-      throw new AssertionError("Cannot run file=" + file, e); }
-System.out.printf("Finished %s, totals: %s%n", file, outcomes);
+      throw new AssertionError("Cannot run file=" + file, e);
+    }
+    System.out.printf("Finished %s, totals: %s%n", file, outcomes);
   }
 
   /** A load for each row would outrun compaction. */
@@ -134,7 +131,9 @@ System.out.printf("Finished %s, totals: %s%n", file, outcomes);
       }
       Outcome outcome =
           isDialectDifference(query, database) ? Outcome.DIALECT_DIFFERENCE : Outcome.WRONG_ANSWER;
-      System.out.printf("%s %s: %s -- expected %.200s, actual %.200s%n", outcome, file, query.sql(), query.expectedLines(), rows);
+      System.out.printf(
+          "%s %s: %s -- expected %.200s, actual %.200s%n",
+          outcome, file, query.sql(), query.expectedLines(), rows);
       return outcome;
     } catch (SQLException e) {
       System.out.printf("%s %s: %s -- %s%n", Outcome.REFUSED, file, query.sql(), e.getMessage());

@@ -49,8 +49,8 @@ record SqlLogicScript(List<SqlLogicScript.Step> steps) {
       return switch (value) {
         case null -> "NULL";
         // The corpus declares some columns of words as integers, which SQLite reads as 0.
-case String word when type != 'T' && word.matches("[a-z]+") -> formatValue(0, type);
-case Boolean flag -> formatValue(flag ? 1 : 0, type);
+        case String word when type != 'T' && word.matches("[a-z]+") -> formatValue(0, type);
+        case Boolean flag -> formatValue(flag ? 1 : 0, type);
         case Number number when type == 'I' -> String.valueOf(number.longValue());
         case Number number when type == 'R' ->
             new BigDecimal(number.toString()).setScale(3, RoundingMode.HALF_UP).toPlainString();

@@ -19,8 +19,6 @@ final class UnknownMetadata extends RelMetadataQuery {
     return null;
   }
 
-  
-
   @Override
   public @Nullable Double getMaxRowCount(RelNode node) {
     return null;

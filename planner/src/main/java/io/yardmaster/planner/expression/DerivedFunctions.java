@@ -3,6 +3,8 @@ package io.yardmaster.planner.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -24,8 +26,10 @@ final class DerivedFunctions {
 
   private DerivedFunctions() {}
 
-  static @Nullable Definition find(String name, int argumentCount) {
-    return DEFINITIONS.get(new Key(name, argumentCount));
+  static @Nullable Definition find(String name, List<Expr> arguments) {
+    boolean isOneString = arguments.size() == 1 && Types.isString(arguments.getFirst().type());
+    Definition overload = isOneString ? DEFINITIONS.get(new Key(name + " of string", 1)) : null;
+    return overload == null ? DEFINITIONS.get(new Key(name, arguments.size())) : overload;
   }
 
   private static Map<Key, Definition> parseDefinitions() {

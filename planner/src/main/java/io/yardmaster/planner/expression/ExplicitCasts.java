@@ -13,6 +13,8 @@ import java.util.List;
 public final class ExplicitCasts {
   private static final int DEFAULT_DECIMAL_PRECISION = 10;
 
+  private static final int MICROSECOND_DIGITS = 6;
+
   private ExplicitCasts() {}
 
   /** Converts {@code operand} to the type that {@code cast} names. */
@@ -21,7 +23,9 @@ public final class ExplicitCasts {
     List<Integer> arguments = cast.typeArguments();
     Expr result = Coercions.cast(operand, resolveType(cast.typeName(), arguments));
     Expr size = createConstant(arguments.isEmpty() ? 0L : (long) arguments.getFirst());
-    if (result.type().equals(Types.DATETIME) && !operand.type().equals(Types.DATE)) {
+    if (result.type().equals(Types.DATETIME)
+        && !operand.type().equals(Types.DATE)
+        && !arguments.contains(MICROSECOND_DIGITS)) {
       return functions.resolveCall("round_datetime", result, size);
     }
     if (Types.isString(result.type()) && !arguments.isEmpty()) {

@@ -44,7 +44,7 @@ public final class FunctionResolver {
   }
 
   public Expr resolveCall(String name, List<Expr> arguments) {
-    DerivedFunctions.Definition definition = DerivedFunctions.find(name, arguments.size());
+    DerivedFunctions.Definition definition = DerivedFunctions.find(name, arguments);
     if (definition != null) {
       return expand(definition.body(), definition, arguments);
     }
@@ -174,6 +174,11 @@ public final class FunctionResolver {
     }
     List<Expr> resolved = new ArrayList<>(arguments);
     resolved.set(unitIndex, createConstant(unit));
+    // Of the amounts of intervals, only those of seconds keep their fraction.
+    if (unitIndex == 2 && unit.equals("second") && !Types.isInteger(arguments.get(1).type())) {
+      resolved.set(1, resolveCall("*", arguments.get(1), createConstant(1_000_000L)));
+      resolved.set(2, createConstant("microsecond"));
+    }
     return OverloadResolver.resolveCall(name, resolved);
   }
 

@@ -99,29 +99,33 @@ public final class Decorrelator {
   }
 
   private RelNode join(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {
+    PulledUp right = type == JoinRelType.LEFT_MARK ? makeTwoValued(subquery) : subquery;
     List<Expr> condition = new ArrayList<>(conjuncts);
-    for (Expr predicate : subquery.predicates()) {
-      Expr test = type == JoinRelType.LEFT_MARK ? makeTwoValued(predicate) : predicate;
+    for (Expr predicate : right.predicates()) {
       condition.add(
           Expressions.substitute(
-              Expressions.shiftColumns(test, Algebra.getWidth(outer)),
+              Expressions.shiftColumns(predicate, Algebra.getWidth(outer)),
               correlation.getOuterColumns()));
     }
-    return algebra.join(type, outer, subquery.node(), condition);
+    return algebra.join(type, outer, right.node(), condition);
   }
 
   /** A row that a predicate removes from the subquery must not make the mark NULL. */
-  private Expr makeTwoValued(Expr predicate) {
-    if (Expressions.isCallTo(predicate, "null_safe_equal")) {
-      return predicate;
+  private PulledUp makeTwoValued(PulledUp subquery) {
+    List<Expr> filters = new ArrayList<>();
+    List<Expr> predicates = new ArrayList<>();
+    for (Expr predicate : subquery.predicates()) {
+      Equality equality = matchEquality(predicate);
+      if (equality != null) {
+        filters.add(createCall("is_not_null", equality.innerValue()));
+        predicates.add(createCall("null_safe_equal", equality.outerValue(), equality.innerValue()));
+      } else if (Expressions.isCallTo(predicate, "null_safe_equal")) {
+        predicates.add(predicate);
+      } else {
+        predicates.add(createCall("coalesce", predicate, Expressions.FALSE));
+      }
     }
-    Equality equality = matchEquality(predicate);
-    return equality == null
-        ? createCall("coalesce", predicate, Expressions.FALSE)
-        : createCall(
-            "and",
-            createCall("null_safe_equal", equality.outerValue(), equality.innerValue()),
-            createCall("is_not_null", equality.innerValue()));
+    return new PulledUp(algebra.filter(subquery.node(), filters), predicates);
   }
 
   private @Nullable PulledUp pullUp(RelNode node) {

@@ -14,7 +14,9 @@ public final class Optimizer {
     RowCountEstimator estimator = new RowCountEstimator();
     RelNode node = PredicatePushDown.pushDown(query);
     if (RelOptUtil.countJoins(node) > 0) {
-      node = PredicatePushDown.pushDown(JoinOrderer.orderJoins(node, estimator));
+      SemiJoinRewriter semiJoins = new SemiJoinRewriter(algebra, estimator);
+      node = JoinOrderer.orderJoins(semiJoins.pushBelowInnerJoins(node), estimator);
+      node = PredicatePushDown.pushDown(semiJoins.deduplicateLargeInputs(node));
     }
     node = new ColumnPruner(Algebra.BUILDER_FACTORY.create(node.getCluster(), null)).trim(node);
     return new PlanConverter(algebra.getConverter(), estimator).convertNode(node);
