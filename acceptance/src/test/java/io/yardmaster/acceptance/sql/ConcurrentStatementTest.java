@@ -1,0 +1,149 @@
+package io.yardmaster.acceptance.sql;
+
+import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
+import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Statements that race with, cancel or outlast others. */
+@Timeout(120)
+class ConcurrentStatementTest {
+  /** 10^12 rows. */
+  private static final String ENDLESS_QUERY =
+      "SELECT max(a.n * b.n - c.n * d.n) FROM numbers a, numbers b, numbers c, numbers d";
+
+  private final TestDatabase database = TestDatabase.create();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  @AfterEach
+  void stopThreads() {
+    threads.shutdownNow();
+  }
+
+  @Test
+  void losesNoUpdateWhileAllCoordinatorsUpdateAndInsert() throws Exception {
+    try (Connection connection = database.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE counters (id INT, total INT) UNIQUE KEY(id)"
+              + " PARTITION BY RANGE(id) (FROM (0) TO (20) INTERVAL 10)"
+              + " DISTRIBUTED BY HASH(id) BUCKETS 1");
+      executeSql(connection, "INSERT INTO counters VALUES (1, 0)");
+      List<Future<?>> clients = new ArrayList<>();
+      for (int coordinator = 0; coordinator < 3; coordinator++) {
+        clients.add(
+            repeatStatement(coordinator, 10, "UPDATE counters SET total = total + 1 WHERE id = 1"));
+        clients.add(
+            repeatStatement(coordinator, 10, "INSERT INTO counters VALUES (2, 0), (12, 0)"));
+      }
+      for (Future<?> client : clients) {
+        client.get();
+      }
+
+      assertThat(executeSql(connection, "SELECT total FROM counters WHERE id = 1"))
+          .containsExactly("30");
+    }
+  }
+
+  @Test
+  void killQueryOnAnotherCoordinatorKeepsTheConnection() throws Exception {
+    try (Connection victim = openConnectionWithNumbers();
+        Connection killer = database.openConnection(1)) {
+      String connectionId = executeSql(victim, "SELECT connection_id()").getFirst();
+      Future<?> query =
+          threads.submit(() -> assertFailsWith(1317, () -> executeSql(victim, ENDLESS_QUERY)));
+      waitForEndlessQuery();
+
+      executeSql(killer, "KILL QUERY " + connectionId);
+
+      query.get();
+      assertThat(executeSql(victim, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void disconnectCancelsTheQuery() throws Exception {
+    try (Connection victim = openConnectionWithNumbers()) {
+      Future<?> query = threads.submit(() -> executeSql(victim, ENDLESS_QUERY));
+      waitForEndlessQuery();
+      String cancellations = fetchCancellationMetric();
+
+      victim.abort(Runnable::run);
+
+      assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1), () -> !fetchCancellationMetric().equals(cancellations)))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void queryFailsAtItsTimeout() throws SQLException {
+    try (Connection connection = openConnectionWithNumbers()) {
+      executeSql(connection, "SET max_execution_time = 200");
+
+      assertFailsWith(3024, () -> executeSql(connection, ENDLESS_QUERY));
+    }
+  }
+
+  private Future<?> repeatStatement(int coordinatorIndex, int count, String sql) {
+    return threads.submit(
+        () -> {
+          try (Connection connection = database.openConnection(coordinatorIndex)) {
+            for (int index = 0; index < count; index++) {
+              executeSql(connection, sql);
+            }
+          }
+          return null;
+        });
+  }
+
+  private Connection openConnectionWithNumbers() throws SQLException {
+    Connection connection = database.openConnection(0);
+    executeSql(connection, "CREATE TABLE numbers (n INT) DISTRIBUTED BY HASH(n) BUCKETS 1");
+    executeSql(
+        connection,
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> "(" + n + ")")
+            .collect(joining(",", "INSERT INTO numbers VALUES ", "")));
+    return connection;
+  }
+
+  private void waitForEndlessQuery() {
+    String sql =
+        "SHOW FULL PROCESSLIST WHERE Db = '%s' AND Info = '%s'"
+            .formatted(database.name(), ENDLESS_QUERY);
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> TestCluster.getShared().getClient(0).executeSql(sql).size() == 1))
+        .isTrue();
+  }
+
+  private static String fetchCancellationMetric() {
+    return TestCluster.getShared()
+        .getClient(0)
+        .fetchText("/metrics", Duration.ofSeconds(30))
+        .lines()
+        .filter(
+            line -> line.startsWith("yardmaster_statement_errors") && line.contains("CANCELLED"))
+        .collect(joining());
+  }
+}

@@ -1,0 +1,85 @@
+package io.yardmaster.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.AbortTransactionsRequest;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.protocol.WriteItem;
+import io.yardmaster.protocol.WriteRowsRequest;
+import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConsistencyCheckTest {
+  private final CoordinatorClient client = TestCluster.getShared().getClient(0);
+  private final String database = TestDatabase.create().name();
+
+  @Test
+  void reportsAReplicaWithTheSameVersionAndRowCountButAnotherValue() throws IOException {
+    client.executeSql("CREATE TABLE " + database + ".t (n INT) DISTRIBUTED BY HASH(n) BUCKETS 1");
+    waitForAllReplicas("Version = 1");
+    Map<String, String> replica =
+        client.executeSql("SHOW TABLETS FROM " + database + ".t").getFirst();
+    long txnId =
+        client
+            .sendStreamLoad(database, "t", Map.of("two_phase_commit", "true"), "1\n")
+            .path("TxnId")
+            .asLong();
+    stageOtherRow(replica, txnId);
+    client.finishTwoPhaseLoad(database, txnId, "commit");
+    waitForAllReplicas("Version = 2");
+
+    List<Map<String, String>> findings = client.executeSql("ADMIN CHECK TABLE " + database + ".t");
+
+    assertThat(findings).extracting(row -> row.get("Status")).containsExactly("INCONSISTENT");
+  }
+
+  @AfterEach
+  void dropTheDamagedTable() {
+    client.executeSql("DROP DATABASE " + database + " FORCE");
+  }
+
+  /** Replaces what one replica has staged for {@code txnId}. */
+  private void stageOtherRow(Map<String, String> replica, long txnId) throws IOException {
+    Map<String, String> node =
+        client.executeSql("SHOW BACKENDS WHERE BackendId = " + replica.get("BackendId")).getFirst();
+    waitForAllReplicas("VersionCount > " + replica.get("VersionCount"));
+    WriteItem.Builder item =
+        WriteItem.newBuilder()
+            .setTabletId(Long.parseLong(replica.get("TabletId")))
+            .setReplicaId(Long.parseLong(replica.get("ReplicaId")))
+            .setBatch(BatchCodec.encode(Batch.of(1, Vector.of(Types.INT, 2L))))
+            .setLast(true)
+            .setTotalRowCount(1);
+    try (NodeProbe probe = new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
+      Request.Builder order = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
+      probe.sendRead(
+          order.setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId)));
+      probe.sendRead(
+          order.setWriteRows(
+              WriteRowsRequest.newBuilder()
+                  .setTxnId(txnId)
+                  .addColumns(Column.newBuilder().setType(Types.INT).setNullable(true))
+                  .addItems(item)));
+    }
+  }
+
+  private void waitForAllReplicas(String condition) {
+    String sql = "SHOW TABLETS FROM %s.t WHERE %s".formatted(database, condition);
+    assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> client.executeSql(sql).size() == 3))
+        .as(sql)
+        .isTrue();
+  }
+}
