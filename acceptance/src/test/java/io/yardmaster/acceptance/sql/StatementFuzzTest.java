@@ -16,9 +16,11 @@ import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Sends the scripts' statements with words deleted, repeated or replaced. */
+@Tag("long")
 class StatementFuzzTest {
   private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|`[^`]*`|[\\w@.]+|\\S");
   private static final ImmutableList<String> EXTREME_WORDS =

@@ -30,7 +30,7 @@ public final class SecuritySettings {
       Setting.ofBoolean(
           "client_tls_required",
           true,
-          "Whether MySQL clients without TLS are refused once client_tls_certificate_file is set.");
+          "Whether clients without TLS are refused once client_tls_certificate_file is set.");
 
   public static final List<Setting<?>> ALL =
       List.of(
