@@ -67,3 +67,6 @@ Found by reading its source:
 | A promoted observer keeps a replicator whose acknowledgments do not count, and has no election timer. | Remove, then add; and start the timer. |
 | Each of its timers wakes up every millisecond. | Its shared timers, which sleep. |
 | It installs a handler for SIGUSR2, the JVM's signal for suspending threads. | The launcher gives the JVM another signal. |
+
+Found by a test on a loaded machine: adding a voter fails as soon as that voter is silent for one election timeout. The
+leader now repeats the addition while the voter still answers.

@@ -44,3 +44,10 @@ These were reasoned, not measured against alternatives.
   exchange costs one more round trip per connection.
 - **Reports stay serialized** until the master wants one. A second message type with the same wire format reads the
   envelope and leaves the replica list as bytes.
+
+## Cost of a call
+
+With 200-byte calls spread evenly over 1,000 loopback connections, so that no two share a system call, the client used
+26-28 µs of CPU per call in five warm 3-second windows, kernel time included. That would be 2.7 cores at 100,000 calls a
+second. The VM was overloaded by other work and reached only 28,000-45,000, so the full rate was not shown. The prototype's
+2-5 µs on one connection says where the rest goes: batch per node above the transport.

@@ -39,6 +39,9 @@ left nobody electable, so a leaderless member asks again.
   logs aside at once. The log is inspected read-only, and only corruption or a missing file counts.
 - **A removed voter must not be waited for**, but a disk shows only through a snapshot that the removal committed. So a
   change of voters triggers a snapshot.
+- **An empty voter blocked elections.** The library refuses a pre-vote from a candidate that is not in its configuration,
+  and an empty disk has none. The first test of two wiped voters passed only because the survivor was still the leader;
+  a test of the operator's override hung. A recovering member now answers pre-votes itself.
 - **Bootstrap writes no watermark.** A directory that is bootstrapped again by mistake then recovers like an empty one.
   The cost is that a new cluster needs all its voters for the first election.
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -53,6 +54,7 @@ final class MembershipManager implements AutoCloseable {
   private static final Duration EMPTY_ENTRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_QUEUED_OPERATIONS = 64;
+  private static final int MAX_CATCH_UP_ATTEMPTS = 20;
 
   private final RaftMember member;
   private final NodeImpl node;
@@ -195,13 +197,26 @@ final class MembershipManager implements AutoCloseable {
     // acknowledgments do not count, and then stop it.
     removePeer(address);
     logger.info("Adding {} as {}", peer, role);
-    changeConfiguration(
-        done -> {
-          switch (role) {
-            case VOTER -> node.addPeer(peer, done);
-            case OBSERVER -> node.addLearners(List.of(peer), done);
-          }
-        });
+    switch (role) {
+      case VOTER -> addVoter(peer);
+      case OBSERVER -> changeConfiguration(done -> node.addLearners(List.of(peer), done));
+    }
+  }
+
+  /** The library gives up once the new voter is silent for one election timeout. Its log stays. */
+  private void addVoter(PeerId peer) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        changeConfiguration(done -> node.addPeer(peer, done));
+        return;
+      } catch (CompletionException e) {
+        if (attempt == MAX_CATCH_UP_ATTEMPTS
+            || YardmasterException.from(e).getCode() != ErrorCode.UNAVAILABLE
+            || !fetchPeerId(PeerSets.getAddress(peer)).equals(peer)) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void removePeer(String address) {

@@ -116,11 +116,19 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       PeerServer server,
       MeterRegistry registry,
       Consumer<Throwable> fatalErrorHandler) {
+    String address = settings.get(CoordinatorSettings.RPC_ADDRESS);
+    if (address.startsWith("[")) {
+      // The library cannot parse one in the location of a snapshot, so no follower could copy it.
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "rpc_address=%s is an IPv6 literal; expected a host name or an IPv4 address"
+              .formatted(address));
+    }
     Path dataDirectory = settings.get(CoordinatorSettings.DATA_DIRECTORY);
     JournalContext context =
         new JournalContext(
             settings,
-            settings.get(CoordinatorSettings.RPC_ADDRESS),
+            address,
             JournalDirectory.inDataDirectory(dataDirectory),
             stateMachine,
             client,

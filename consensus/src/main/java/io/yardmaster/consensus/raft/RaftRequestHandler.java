@@ -113,14 +113,22 @@ final class RaftRequestHandler {
   private Message handleVote(RequestVoteRequest request) {
     checkAddressee(request.getPeerId());
     if (state.isBehindFloor(LogPositions.of(request.getLastLogTerm(), request.getLastLogIndex()))) {
-      return RequestVoteResponse.newBuilder()
-          .setTerm(state.getMember().getTerm())
-          .setGranted(false)
-          .build();
+      return createVoteResponse(false);
+    }
+    if (request.getPreVote() && state.isRecovering()) {
+      // The library refuses a candidate that its configuration lacks, and an empty disk has none.
+      return createVoteResponse(node.getLeaderId() == null);
     }
     return request.getPreVote()
         ? node.handlePreVoteRequest(request)
         : node.handleRequestVoteRequest(request);
+  }
+
+  private RequestVoteResponse createVoteResponse(boolean granted) {
+    return RequestVoteResponse.newBuilder()
+        .setTerm(state.getMember().getTerm())
+        .setGranted(granted)
+        .build();
   }
 
   private @Nullable Message handleTimeoutNow(TimeoutNowRequest request, RpcRequestClosure closure) {

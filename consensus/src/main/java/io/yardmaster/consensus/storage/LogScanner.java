@@ -1,13 +1,22 @@
 package io.yardmaster.consensus.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.google.common.primitives.Longs;
 import io.yardmaster.consensus.proto.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
-import org.rocksdb.Options;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -28,34 +37,82 @@ final class LogScanner {
   /**
    * Passes the entries that follow the snapshot at {@code snapshotPosition} to {@code consumer}.
    *
-   * @throws DamagedFileException if the log is missing, or one of these entries is
+   * @throws DamagedFileException if any part of the log is missing or corrupt
    */
   static void scanLog(Path directory, LogPosition snapshotPosition, Consumer<LogEntry> consumer)
       throws IOException {
-    try (Options options =
-            new Options().setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
-        RocksDB database = RocksDB.openReadOnly(options, directory.toString());
-        RocksIterator iterator = database.newIterator()) {
-      long expectedIndex = snapshotPosition.getIndex() + 1;
-      iterator.seek(Longs.toByteArray(snapshotPosition.getIndex()));
-      for (; iterator.isValid(); iterator.next()) {
-        LogEntry entry = LogEntryV2CodecFactory.getInstance().decoder().decode(iterator.value());
-        if (entry == null || entry.isCorrupted() || entry.getId().getIndex() > expectedIndex) {
-          throw new DamagedFileException(directory, "no intact entry at index=" + expectedIndex);
-        }
-        if (entry.getId().getIndex() == expectedIndex) {
-          consumer.accept(entry);
-          expectedIndex++;
-        } else if (!LogPositions.of(entry).equals(snapshotPosition)) {
-          return; // The log predates an installed snapshot, and Raft will discard it.
-        }
-      }
-      iterator.status();
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (DBOptions options =
+            new DBOptions().setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
+        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions();
+        RocksDB database =
+            RocksDB.openReadOnly(
+                options,
+                directory.toString(),
+                List.of(
+                    new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions),
+                    new ColumnFamilyDescriptor("Configuration".getBytes(UTF_8), familyOptions)),
+                handles);
+        RocksIterator entries = database.newIterator(handles.getFirst());
+        RocksIterator configurations = database.newIterator(handles.getLast())) {
+      long lastIndex = scanEntries(directory, entries, snapshotPosition, consumer);
+      checkConfigurations(directory, configurations, snapshotPosition.getIndex(), lastIndex);
     } catch (RocksDBException e) {
       throw isDamage(e)
           ? new DamagedFileException(directory, e.toString(), e)
           : new IOException("Cannot read " + directory + ": " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Also checks the entries before the snapshot, which followers may need. Returns the last index.
+   */
+  private static long scanEntries(
+      Path directory,
+      RocksIterator iterator,
+      LogPosition snapshotPosition,
+      Consumer<LogEntry> consumer)
+      throws DamagedFileException, RocksDBException {
+    long lastIndex = snapshotPosition.getIndex();
+    boolean continuesSnapshot = true;
+    for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+      LogEntry entry = LogEntryV2CodecFactory.getInstance().decoder().decode(iterator.value());
+      if (entry == null || entry.isCorrupted() || entry.getId().getIndex() > lastIndex + 1) {
+        throw new DamagedFileException(
+            directory,
+            "a missing or corrupt entry at or before index=" + Longs.fromByteArray(iterator.key()));
+      }
+      if (entry.getId().getIndex() == snapshotPosition.getIndex()) {
+        // Otherwise the log predates an installed snapshot, and Raft will discard it.
+        continuesSnapshot = LogPositions.of(entry).equals(snapshotPosition);
+      } else if (entry.getId().getIndex() > snapshotPosition.getIndex()) {
+        lastIndex++;
+        if (continuesSnapshot) {
+          consumer.accept(entry);
+        }
+      }
+    }
+    iterator.status();
+    return lastIndex;
+  }
+
+  /** Checks the library's copies of configuration entries, and its record of the first index. */
+  private static void checkConfigurations(
+      Path directory, RocksIterator iterator, long snapshotIndex, long lastIndex)
+      throws DamagedFileException, RocksDBException {
+    for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+      if (Arrays.equals(iterator.key(), RocksDBLogStorage.FIRST_LOG_IDX_KEY)) {
+        long firstIndex = Longs.fromByteArray(iterator.value());
+        if (firstIndex > snapshotIndex + 1) {
+          throw new DamagedFileException(
+              directory, "no snapshot precedes its firstIndex=" + firstIndex);
+        }
+      } else if (Longs.fromByteArray(iterator.key()) > lastIndex) {
+        throw new DamagedFileException(
+            directory, "a configuration follows its lastIndex=" + lastIndex);
+      }
+    }
+    iterator.status();
   }
 
   private static boolean isDamage(RocksDBException exception) {

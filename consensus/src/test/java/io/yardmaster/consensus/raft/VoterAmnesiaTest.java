@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,25 @@ class VoterAmnesiaTest extends JournalFixture {
   }
 
   @Test
+  void voterRecoversFromLossOfCopiedSnapshotThatNoEntryFollows() throws IOException {
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "1");
+    TestMember leader = startCluster(3);
+    TestMember victim = listOthers(leader).getFirst();
+    assertNothingLost();
+    victim.wipeDisk();
+    for (int i = 0; i < 3; i++) {
+      appendUntilNextSnapshot(leader);
+    }
+    victim.start();
+    assertNothingLost();
+
+    injectFault(victim, DiskFault.SNAPSHOT_DELETED);
+    victim.start();
+
+    assertNothingLost();
+  }
+
+  @Test
   void voterWithDamagedMemberRecordRecovers() throws IOException {
     TestMember leader = startCluster(3);
     appendLines(10);
@@ -140,7 +160,9 @@ class VoterAmnesiaTest extends JournalFixture {
   @Test
   void majorityThatLostCommittedEntriesWaitsForOperator() throws IOException {
     TestMember laggard = listOthers(startCluster(3)).getFirst();
+    appendLines(10);
     assertNothingLost();
+    Set<String> survivingLines = Set.copyOf(acknowledgedLines);
     isolateMember(laggard);
     appendLines(10);
 
@@ -152,6 +174,10 @@ class VoterAmnesiaTest extends JournalFixture {
 
     listOthers(laggard).forEach(member -> waitForDetail(member, "A majority of the voters"));
     assertNoLeaderIsElected();
+    listOthers(laggard)
+        .forEach(member -> JournalAdministration.forceRecovery(member.dataDirectory));
+    acknowledgedLines.retainAll(survivingLines);
+    assertNothingLost();
   }
 
   @Test
@@ -163,6 +189,7 @@ class VoterAmnesiaTest extends JournalFixture {
     for (TestMember member : listOthers(survivor)) {
       member.wipeDisk();
     }
+    waitUntil("the survivor steps down", () -> findLeader().isEmpty());
     listOthers(survivor).forEach(TestMember::start);
 
     assertNothingLost();
