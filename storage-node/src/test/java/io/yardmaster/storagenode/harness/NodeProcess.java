@@ -1,5 +1,6 @@
 package io.yardmaster.storagenode.harness;
 
+import java.util.stream.Stream;
 import static io.yardmaster.storagenode.harness.Polling.waitUntil;
 
 import io.yardmaster.storagenode.StorageNodeMain;
@@ -29,7 +30,10 @@ public final class NodeProcess implements Closeable {
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData");
 
-  private static final Pattern READY_LINE = Pattern.compile("listening on (\\S+)\n");
+  /** For a profiler, or to compare options: {@code -Dnode.jvm_options="OPTION..."}. */
+private static final List<String> EXTRA_OPTIONS = Stream.of(System.getProperty("node.jvm_options", "").split(" ")).filter(option -> !option.isEmpty()).toList();
+
+private static final Pattern READY_LINE = Pattern.compile("listening on (\\S+)\n");
 
   private final Process process;
   private final Path outputFile;
@@ -43,7 +47,7 @@ public final class NodeProcess implements Closeable {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(jvmOptions);
+    command.addAll(jvmOptions); command.addAll(EXTRA_OPTIONS);
     command.addAll(
         List.of(
             "--sun-misc-unsafe-memory-access=allow", "-cp", System.getProperty("java.class.path")));
