@@ -3,13 +3,13 @@ package io.yardmaster.storagenode.order;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
+import io.yardmaster.storagenode.rowset.Batches;
 import io.yardmaster.storagenode.rowset.Block;
 import io.yardmaster.storagenode.rowset.ColumnList;
 import io.yardmaster.storagenode.rowset.Deletion;
@@ -111,7 +111,7 @@ final class EncodedItem {
     Iterator<Batch> chunks = BatchCodec.decodeInChunks(item.getBatch(), types);
     schema.checkLayout(layout);
     while (chunks.hasNext()) {
-      Batch rows = readSortBuffer(chunks, types);
+      Batch rows = readSortBuffer(chunks);
       checkNullability(rows, layout.columns());
       RunWriter writer = new RunWriter(layout, schema.keyColumnCount(), this::addPendingBlock);
       writer.writeBatch(Keys.sortByKey(rows, schema.keyColumnCount()));
@@ -119,17 +119,13 @@ final class EncodedItem {
     }
   }
 
-  private static Batch readSortBuffer(Iterator<Batch> chunks, List<DataType> types) {
-    Batch firstChunk = chunks.next();
-    if (!chunks.hasNext() || firstChunk.getRetainedBytes() >= MAX_SORT_BYTES) {
-      return firstChunk;
+  private static Batch readSortBuffer(Iterator<Batch> chunks) {
+    List<Batch> buffer = new ArrayList<>();
+    for (long byteCount = 0; chunks.hasNext() && byteCount < MAX_SORT_BYTES; ) {
+      buffer.add(chunks.next());
+      byteCount += buffer.getLast().getRetainedBytes();
     }
-    BatchBuilder buffer = new BatchBuilder(types);
-    buffer.appendAll(firstChunk);
-    while (chunks.hasNext() && buffer.getRetainedBytes() < MAX_SORT_BYTES) {
-      buffer.appendAll(chunks.next());
-    }
-    return buffer.build();
+    return Batches.concatenate(buffer);
   }
 
   private static void checkNullability(Batch rows, ColumnList columns) {

@@ -3,8 +3,6 @@ package io.yardmaster.storagenode.read;
 import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCompiler;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.storagenode.log.SegmentSet;
 import io.yardmaster.storagenode.rowset.Block;
@@ -16,9 +14,8 @@ import io.yardmaster.storagenode.rowset.ReplicaSchema;
 import io.yardmaster.storagenode.rowset.RowsetPart;
 import io.yardmaster.storagenode.rowset.Run;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens readers of some columns of the replicas that have one schema. What does not depend on the
@@ -34,9 +31,8 @@ public final class ContentsReader {
   private final ReplicaSchema schema;
   private final ColumnList outputColumns;
 
-  /** By whether the read merges. */
-  private final Map<Boolean, Projection> projections = new HashMap<>();
-
+  private @Nullable Projection mergeProjection;
+  private @Nullable Projection concatenationProjection;
   private long decodedRowCount;
 
   public ContentsReader(
@@ -58,7 +54,7 @@ public final class ContentsReader {
     boolean mayRepeatKeys =
         runs.size() > 1 || (runs.size() == 1 && !runs.getFirst().hasDistinctKeys());
     return mayRepeatKeys && schema.keyModel() != KeyModel.DUPLICATE
-        ? mergeRuns(parts, range, createFolder(false))
+        ? mergeRuns(parts, range, RunMerger.Purpose.SCAN)
         : concatenateRuns(parts, range);
   }
 
@@ -67,12 +63,12 @@ public final class ContentsReader {
    * deleted rows whose sequence values later writes are compared with.
    */
   public BatchReader readFoldedRows(List<RowsetPart> parts) {
-    return mergeRuns(parts, KeyRange.ALL, createFolder(schema.sequenceColumn() != null));
+    return mergeRuns(parts, KeyRange.ALL, RunMerger.Purpose.FOLDING_MERGE);
   }
 
   /** Returns every row of {@code runs}, stably sorted by key. */
   public BatchReader readUnfoldedRows(List<Run> runs) {
-    return mergeRuns(runs, KeyRange.ALL, new RowFolder(getProjection(true)));
+    return mergeRuns(runs, KeyRange.ALL, RunMerger.Purpose.PLAIN_MERGE);
   }
 
   /** Returns the stored rows that all the readers have decoded, apart from seeking. */
@@ -88,51 +84,26 @@ public final class ContentsReader {
     return new BlockCodec(segments, block, layout);
   }
 
-  private RowFolder createFolder(boolean returnsDeletedRows) {
-    Projection projection = getProjection(true);
-    return switch (schema.keyModel()) {
-      case UNIQUE -> new UniqueFolder(projection, returnsDeletedRows);
-      case AGGREGATE -> new AggregateFolder(projection);
-      default -> new RowFolder(projection);
-    };
-  }
-
   private BatchReader mergeRuns(
-      List<? extends RowsetPart> parts, KeyRange range, RowFolder folder) {
+      List<? extends RowsetPart> parts, KeyRange range, RunMerger.Purpose purpose) {
+    if (mergeProjection == null) {
+      mergeProjection = new Projection(schema, outputColumns, /* merges= */ true);
+    }
     long blockBytes = 0;
-    long rowCount = 0;
     for (Run run : RowsetPart.getRuns(parts)) {
       blockBytes += run.getMaxBlockBytes();
-      rowCount += range.getColumnCount() == 0 ? run.getRowCount() : 1;
     }
-    Projection projection = getProjection(true);
-    List<RunReader> readers =
-        openRuns(parts, projection, range, (int) (blockBytes / MERGE_BUFFER_BYTES) + 1);
-    return readers.isEmpty() ? () -> null : new RunMerger(readers, projection, folder, rowCount);
+    int batchesPerBlock = (int) (blockBytes / MERGE_BUFFER_BYTES) + 1;
+    return new RunMerger(
+        openRuns(parts, mergeProjection, range, batchesPerBlock), mergeProjection, purpose);
   }
 
   private BatchReader concatenateRuns(List<RowsetPart> parts, KeyRange range) {
-    Projection projection = getProjection(false);
-    List<RunReader> readers = openRuns(parts, projection, range, 1);
-    return () -> {
-      while (!readers.isEmpty()) {
-        Batch batch = readers.getLast().readBatch();
-        if (batch != null) {
-          return selectOutput(batch, projection);
-        }
-        readers.removeLast();
-      }
-      return null;
-    };
-  }
-
-  private static Batch selectOutput(Batch batch, Projection projection) {
-    Batch output = batch.selectColumns(projection.getOutputIndexes());
-    if (projection.getDeleteMarkerIndex() < 0) {
-      return output;
+    if (concatenationProjection == null) {
+      concatenationProjection = new Projection(schema, outputColumns, /* merges= */ false);
     }
-    Vector deleteMarkers = batch.getColumn(projection.getDeleteMarkerIndex());
-    return output.retainRows(row -> !deleteMarkers.getBoolean(row));
+    return new RunConcatenator(
+        openRuns(parts, concatenationProjection, range, 1), concatenationProjection);
   }
 
   /**
@@ -168,9 +139,5 @@ public final class ContentsReader {
       }
     }
     return readers;
-  }
-
-  private Projection getProjection(boolean merges) {
-    return projections.computeIfAbsent(merges, _ -> new Projection(schema, outputColumns, merges));
   }
 }

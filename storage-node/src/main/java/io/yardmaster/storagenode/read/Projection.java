@@ -1,5 +1,6 @@
 package io.yardmaster.storagenode.read;
 
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
@@ -19,22 +20,23 @@ import java.util.Map;
 final class Projection {
   private final List<Column> columns = new ArrayList<>();
   private final Map<Integer, Integer> indexesById = new HashMap<>();
-  private final List<Integer> outputIndexes = new ArrayList<>();
+  private final int[] outputIndexes;
   private final IdentityHashMap<Layout, int[]> storedIndexes = new IdentityHashMap<>(2);
   private final ReplicaSchema schema;
-  private final ColumnList outputColumns;
+
   private final int deleteMarkerIndex;
   private final int sequenceIndex;
 
   Projection(ReplicaSchema schema, ColumnList outputColumns, boolean merges) {
     this.schema = schema;
-    this.outputColumns = outputColumns;
+
     if (merges) {
       schema.getKeyColumns().forEach(this::addColumn);
     }
-    for (Column column : outputColumns.asList()) {
-      schema.checkColumn(column);
-      outputIndexes.add(addColumn(column));
+    outputIndexes = new int[outputColumns.size()];
+    for (int index = 0; index < outputIndexes.length; index++) {
+      schema.checkColumn(outputColumns.get(index));
+      outputIndexes[index] = addColumn(outputColumns.get(index));
     }
     Column marker = schema.deleteMarkerColumn();
     Column sequence = schema.sequenceColumn();
@@ -56,7 +58,8 @@ final class Projection {
 
   /** Returns each column's index in {@code layout}, or -1 where the layout lacks it. */
   int[] getStoredIndexes(Layout layout) {
-    return storedIndexes.computeIfAbsent(layout, this::findStoredIndexes);
+    int[] indexes = storedIndexes.get(layout);
+    return indexes != null ? indexes : findStoredIndexes(layout);
   }
 
   /** Returns a single-row vector with the default of the column at {@code index}. */
@@ -73,12 +76,16 @@ final class Projection {
     return schema;
   }
 
-  ColumnList getOutputColumns() {
-    return outputColumns;
+  Column getColumn(int index) {
+    return columns.get(index);
   }
 
-  List<Integer> getOutputIndexes() {
-    return outputIndexes;
+  Batch selectOutput(Batch batch) {
+    Vector[] output = new Vector[outputIndexes.length];
+    for (int index = 0; index < output.length; index++) {
+      output[index] = batch.getColumn(outputIndexes[index]);
+    }
+    return Batch.of(batch.getRowCount(), output);
   }
 
   /** Returns -1 if the schema has no delete marker. */
@@ -99,6 +106,7 @@ final class Projection {
         ReplicaSchema.checkUnchanged(layout.columns().get(indexes[index]), columns.get(index));
       }
     }
+    storedIndexes.put(layout, indexes);
     return indexes;
   }
 }

@@ -49,6 +49,15 @@ final class RunReader implements BatchReader {
     storedIndexes = projection.getStoredIndexes(run.layout());
   }
 
+  Run getRun() {
+    return run;
+  }
+
+  /** Returns true if it is already known that no batch follows. */
+  boolean isFinished() {
+    return blockIndex >= run.blocks().size();
+  }
+
   /** Returns true if the run's rows leave the column at {@code index} as it was (R6). */
   boolean keepsColumn(int index) {
     return storedIndexes[index] < 0 && run.layout().partial();

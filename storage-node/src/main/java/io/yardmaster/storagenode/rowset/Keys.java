@@ -31,7 +31,9 @@ public final class Keys {
   /** Returns the first {@code columnCount} columns of {@code batch}. */
   public static Vector[] getLeadingColumns(Batch batch, int columnCount) {
     Vector[] columns = new Vector[columnCount];
-    Arrays.setAll(columns, batch::getColumn);
+    for (int index = 0; index < columnCount; index++) {
+      columns[index] = batch.getColumn(index);
+    }
     return columns;
   }
 

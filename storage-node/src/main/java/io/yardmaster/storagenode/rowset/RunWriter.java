@@ -12,6 +12,9 @@ public final class RunWriter {
   /** Larger blocks need fewer system calls in a scan, but a look-up reads a whole one. */
   private static final int MAX_BLOCK_BYTES = 192 << 10;
 
+  private static final int MAX_BLOCK_ROW_COUNT = 3072;
+  private static final int MAX_PENDING_BYTES = 1 << 20;
+
   /** Stores encoded blocks. */
   public interface BlockSink {
     Block writeBlock(byte[] bytes, int rowCount);
@@ -21,6 +24,9 @@ public final class RunWriter {
   private final int keyColumnCount;
   private final BlockSink sink;
   private final List<Block> blocks = new ArrayList<>();
+  private final List<Batch> pendingBatches = new ArrayList<>();
+  private int pendingRowCount;
+  private long pendingBytes;
   private boolean hasDistinctKeys = true;
   private Vector @Nullable [] previousKeys;
   private int previousRow;
@@ -32,14 +38,38 @@ public final class RunWriter {
   }
 
   public void writeBatch(Batch batch) {
-    int rowCount = batch.getRowCount();
-    if (rowCount == 0) {
+    if (batch.getRowCount() == 0) {
       return;
     }
+    pendingBatches.add(batch);
+    pendingRowCount += batch.getRowCount();
+    pendingBytes += batch.getRetainedBytes();
+    if (pendingRowCount >= MAX_BLOCK_ROW_COUNT / 2 || pendingBytes >= MAX_PENDING_BYTES) {
+      flushBatches();
+    }
+  }
+
+  /** Returns the run, or nothing if no row was written. */
+  public List<Run> finishRun() {
+    flushBatches();
+    return blocks.isEmpty() ? List.of() : List.of(new Run(layout, blocks, hasDistinctKeys));
+  }
+
+  private void flushBatches() {
+    if (!pendingBatches.isEmpty()) {
+      writeBlocks(Batches.concatenate(pendingBatches));
+      pendingBatches.clear();
+      pendingRowCount = 0;
+      pendingBytes = 0;
+    }
+  }
+
+  private void writeBlocks(Batch batch) {
+    int rowCount = batch.getRowCount();
     int sliceCount =
         Math.clamp(
             Math.ceilDiv(BatchCodec.getEncodedSize(batch), MAX_BLOCK_BYTES),
-            Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT),
+            Math.ceilDiv(rowCount, MAX_BLOCK_ROW_COUNT),
             rowCount);
     if (sliceCount == 1) {
       trackDistinctKeys(batch);
@@ -49,13 +79,8 @@ public final class RunWriter {
     // A slice of large values is split again.
     int sliceRowCount = Math.ceilDiv(rowCount, sliceCount);
     for (int row = 0; row < rowCount; row += sliceRowCount) {
-      writeBatch(batch.slice(row, Math.min(rowCount, row + sliceRowCount)));
+      writeBlocks(batch.slice(row, Math.min(rowCount, row + sliceRowCount)));
     }
-  }
-
-  /** Returns the run, or nothing if no row was written. */
-  public List<Run> finishRun() {
-    return blocks.isEmpty() ? List.of() : List.of(new Run(layout, blocks, hasDistinctKeys));
   }
 
   private void trackDistinctKeys(Batch batch) {

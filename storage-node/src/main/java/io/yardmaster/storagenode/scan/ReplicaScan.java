@@ -9,6 +9,7 @@ import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.storagenode.log.DamagedDataException;
 import io.yardmaster.storagenode.log.SegmentSet;
 import io.yardmaster.storagenode.read.BatchReader;
+import io.yardmaster.storagenode.rowset.Batches;
 import io.yardmaster.storagenode.rpc.RequestException;
 import io.yardmaster.storagenode.store.ReplicaIds;
 import io.yardmaster.storagenode.store.Store;
@@ -100,12 +101,7 @@ public final class ReplicaScan implements AutoCloseable {
     if (rowCount == 0 && targetIndex == targets.size()) {
       return null;
     }
-    if (batches.size() == 1) {
-      return batches.getFirst();
-    }
-    BatchBuilder combined = new BatchBuilder(outputTypes, rowCount);
-    batches.forEach(combined::appendAll);
-    return combined.build();
+    return batches.isEmpty() ? new BatchBuilder(outputTypes).build() : Batches.concatenate(batches);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.yardmaster.storagenode.harness;
 
-import java.util.stream.Stream;
 import static io.yardmaster.storagenode.harness.Polling.waitUntil;
 
 import io.yardmaster.storagenode.StorageNodeMain;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The reference node in a JVM of its own. Closing it is {@code kill -9}. */
 public final class NodeProcess implements Closeable {
@@ -31,9 +31,12 @@ public final class NodeProcess implements Closeable {
           "-XX:-UsePerfData");
 
   /** For a profiler, or to compare options: {@code -Dnode.jvm_options="OPTION..."}. */
-private static final List<String> EXTRA_OPTIONS = Stream.of(System.getProperty("node.jvm_options", "").split(" ")).filter(option -> !option.isEmpty()).toList();
+  private static final List<String> EXTRA_OPTIONS =
+      Stream.of(System.getProperty("node.jvm_options", "").split(" "))
+          .filter(option -> !option.isEmpty())
+          .toList();
 
-private static final Pattern READY_LINE = Pattern.compile("listening on (\\S+)\n");
+  private static final Pattern READY_LINE = Pattern.compile("listening on (\\S+)\n");
 
   private final Process process;
   private final Path outputFile;
@@ -47,7 +50,8 @@ private static final Pattern READY_LINE = Pattern.compile("listening on (\\S+)\n
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(jvmOptions); command.addAll(EXTRA_OPTIONS);
+    command.addAll(jvmOptions);
+    command.addAll(EXTRA_OPTIONS);
     command.addAll(
         List.of(
             "--sun-misc-unsafe-memory-access=allow", "-cp", System.getProperty("java.class.path")));

@@ -24,8 +24,8 @@ final class DuckDb implements AutoCloseable {
   DuckDb() throws SQLException {
     connection = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
     execute("SET threads = 2; SET autoinstall_known_extensions = false");
-// DuckDB 1.5.6 pushes a join's filter below ORDER BY ... LIMIT, which changes the result.
-execute("SET disabled_optimizers = 'join_filter_pushdown'");
+    // DuckDB 1.5.6 pushes a join's filter below ORDER BY ... LIMIT, which changes the result.
+    execute("SET disabled_optimizers = 'join_filter_pushdown'");
   }
 
   void execute(String sql) throws SQLException {
