@@ -7,7 +7,6 @@ import io.yardmaster.storagenode.rowset.BinarySearch;
 import io.yardmaster.storagenode.rowset.Block;
 import io.yardmaster.storagenode.rowset.BlockCodec;
 import io.yardmaster.storagenode.rowset.Run;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the rows of one run that lie in a key range and that no later predicate deletes. Columns
  * that the run lacks read their defaults.
  *
- * <p>It seeks by a binary search that reads the blocks themselves. So there is no index to keep in
- * memory, and a look-up in a million rows reads the keys of ten blocks.
+ * <p>It seeks by a binary search over the last keys of the blocks, which it reads on first use. So
+ * no index is stored, and only runs that are sought in have one in memory.
  */
 final class RunReader implements BatchReader {
   private final ContentsReader owner;
@@ -81,7 +80,7 @@ final class RunReader implements BatchReader {
     int fromRow = nextRow;
     int endRow = rowCount;
     if (range.getColumnCount() > 0) {
-      Vector[] keys = decodeKeys(codec, 0, rowCount);
+      Vector[] keys = decodeKeys(codec, range.getColumnCount(), 0, rowCount);
       fromRow =
           Math.max(
               fromRow,
@@ -98,14 +97,25 @@ final class RunReader implements BatchReader {
 
   private boolean isBeforeRange(int index) {
     Block block = run.blocks().get(index);
-    int rowCount = block.getRowCount();
-    return range.startsAfter(
-        decodeKeys(owner.openBlock(block, run.layout()), rowCount - 1, rowCount), 0);
+    Vector[] lastKey = block.getCachedLastKey();
+    if (lastKey == null) {
+      int rowCount = block.getRowCount();
+      lastKey =
+          decodeKeys(
+              owner.openBlock(block, run.layout()),
+              projection.getSchema().keyColumnCount(),
+              rowCount - 1,
+              rowCount);
+      block.cacheLastKey(lastKey);
+    }
+    return range.startsAfter(lastKey, 0);
   }
 
-  private Vector[] decodeKeys(BlockCodec codec, int fromRow, int toRow) {
-    Vector[] keys = new Vector[range.getColumnCount()];
-    Arrays.setAll(keys, index -> codec.decodeColumn(index, fromRow, toRow));
+  private static Vector[] decodeKeys(BlockCodec codec, int columnCount, int fromRow, int toRow) {
+    Vector[] keys = new Vector[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      keys[index] = codec.decodeColumn(index, fromRow, toRow);
+    }
     return keys;
   }
 

@@ -146,7 +146,7 @@ public final class ScanSource {
       if (rowCount == 0) {
         return;
       }
-      SchemaAccess access = accesses.computeIfAbsent(replica.getSchema(), this::prepareAccess);
+      SchemaAccess access = getAccess(replica.getSchema());
       List<KeyRange> ranges = access.ranges();
       if (ranges.size() > 1 && ranges.size() > rowCount / Batch.TARGET_ROW_COUNT) {
         // There are more ranges than blocks, so one pass reads less than the seeks would.
@@ -160,10 +160,16 @@ public final class ScanSource {
       targets.add(new ScanTarget(replica.getIds(), parts, access.reader(), ranges));
     }
 
-    private SchemaAccess prepareAccess(ReplicaSchema schema) {
-      return new SchemaAccess(
-          new ContentsReader(store.getSegments(), compiler, schema, columns),
-          KeyRanges.deriveRanges(conjuncts, columns, schema));
+    private SchemaAccess getAccess(ReplicaSchema schema) {
+      SchemaAccess access = accesses.get(schema);
+      if (access == null) {
+        access =
+            new SchemaAccess(
+                new ContentsReader(store.getSegments(), compiler, schema, columns),
+                KeyRanges.deriveRanges(conjuncts, columns, schema));
+        accesses.put(schema, access);
+      }
+      return access;
     }
   }
 }

@@ -99,6 +99,13 @@ public final class LiveRowsets {
   }
 
   private int countEndingBefore(long version) {
+    // Most scans ask for the two ends, and a capturing lambda is slow under the C1 compiler.
+    if (version <= rowsets.getFirst().endVersion()) {
+      return 0;
+    }
+    if (version == rowsets.getLast().endVersion()) {
+      return rowsets.size() - 1;
+    }
     return BinarySearch.countLeadingMatches(
         rowsets.size(), index -> rowsets.get(index).endVersion() < version);
   }
