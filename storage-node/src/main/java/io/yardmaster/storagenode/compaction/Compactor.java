@@ -31,9 +31,6 @@ public final class Compactor {
   /** A larger merge runs on another thread, so that it does not delay the rounds. */
   private static final long MAX_INLINE_MERGE_BYTES = 1 << 20;
 
-  /** A rowset from many write items is rewritten, because a look-up reads a block of each run. */
-  private static final int MAX_REDUNDANT_RUN_COUNT = 7;
-
   // A replica without a full tier is merged once it is idle. That copies the same rows again and
   // again if it receives a trickle of loads, so the more it holds, the longer it must be idle.
   private static final long MIN_IDLE_SECONDS = 2;
@@ -170,9 +167,10 @@ public final class Compactor {
     return inputs.isEmpty() ? selectFragmentedRowset(candidate.replica) : inputs;
   }
 
+  /** A large write has many runs, and every look-up and fold pays for each of them. */
   private static List<Rowset> selectFragmentedRowset(Replica replica) {
     for (Rowset rowset : replica.getLiveRowsets().asList()) {
-      if (PartMerger.countRedundantRuns(rowset.parts()) > MAX_REDUNDANT_RUN_COUNT) {
+      if (PartMerger.hasMergeableRuns(rowset.parts())) {
         return List.of(rowset);
       }
     }

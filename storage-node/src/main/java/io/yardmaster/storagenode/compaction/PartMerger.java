@@ -34,13 +34,14 @@ final class PartMerger {
     this.sink = sink;
   }
 
-  /** Returns the number of runs that {@link #mergeAdjacentRuns} would remove. */
-  static int countRedundantRuns(List<RowsetPart> parts) {
-    int count = 0;
+  /** Returns true if {@link #mergeAdjacentRuns} would change {@code parts}. */
+  static boolean hasMergeableRuns(List<RowsetPart> parts) {
     for (int index = 1; index < parts.size(); index++) {
-      count += haveSameLayout(parts.get(index - 1), parts.get(index)) ? 1 : 0;
+      if (haveSameLayout(parts.get(index - 1), parts.get(index))) {
+        return true;
+      }
     }
-    return count;
+    return false;
   }
 
   /** Folds rows and applies predicates, which is valid only for parts from version 1 on (P4). */

@@ -1,6 +1,7 @@
 package io.yardmaster.storagenode.benchmark;
 
 import static io.yardmaster.storagenode.harness.Polling.sleepFor;
+import static io.yardmaster.storagenode.harness.Polling.waitUntil;
 import static io.yardmaster.storagenode.harness.TestMessages.createPublishRequest;
 
 import io.yardmaster.protocol.KeyModel;
@@ -120,6 +121,7 @@ class SpeedBenchmark {
       client.writeAndPublish(
           replica, version, table.createWrite(replica, ROWS_PER_ROWSET, rowCount));
     }
+    awaitBackgroundWork();
     for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
       double scanMicros =
           measureCpuMicros(
@@ -147,6 +149,15 @@ class SpeedBenchmark {
       System.out.printf(
           "%s: %.1f CPU us per 50-row tablet%n", keyModel, scanMicros / replicas.size());
     }
+  }
+
+  /**
+   * The node sorts a large rowset as a whole after its publish, which must not count as scanning.
+   */
+  private void awaitBackgroundWork() {
+    waitUntil(
+        "the node is idle",
+        () -> measureCpuMicros(1, _ -> sleepFor(Duration.ofMillis(500))) < 50_000);
   }
 
   private double measureElapsedMicros(Request.Builder request) {
