@@ -16,6 +16,7 @@ import io.yardmaster.storagenode.rowset.Deletion;
 import io.yardmaster.storagenode.rowset.Keys;
 import io.yardmaster.storagenode.rowset.Layout;
 import io.yardmaster.storagenode.rowset.ReplicaSchema;
+import io.yardmaster.storagenode.rowset.RowRange;
 import io.yardmaster.storagenode.rowset.RowsetPart;
 import io.yardmaster.storagenode.rowset.RunWriter;
 import io.yardmaster.storagenode.rpc.RequestException;
@@ -120,10 +121,10 @@ final class EncodedItem {
   }
 
   private static Batch readSortBuffer(Iterator<Batch> chunks) {
-    List<Batch> buffer = new ArrayList<>();
+    List<RowRange> buffer = new ArrayList<>();
     for (long byteCount = 0; chunks.hasNext() && byteCount < MAX_SORT_BYTES; ) {
-      buffer.add(chunks.next());
-      byteCount += buffer.getLast().getRetainedBytes();
+      buffer.add(RowRange.of(chunks.next()));
+      byteCount += buffer.getLast().batch().getRetainedBytes();
     }
     return Batches.concatenate(buffer);
   }

@@ -1,6 +1,7 @@
 package io.yardmaster.storagenode.read;
 
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.storagenode.rowset.RowRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Chunk(Batch rows, List<Slice> slices, int openRow) {
   /** Adjacent rows from {@code reader}, or without one the row carried over from the last chunk. */
-  record Slice(Batch rows, @Nullable RunReader reader) {
+  record Slice(RowRange rows, @Nullable RunReader reader) {
     boolean keepsColumn(int index) {
       return reader != null && reader.keepsColumn(index);
     }

@@ -4,6 +4,7 @@ import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.storagenode.rowset.Batches;
+import io.yardmaster.storagenode.rowset.RowRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,11 @@ final class ChunkReader {
   }
 
   /** Returns the next chunk, which starts with {@code carriedRow} if there is one, or null. */
-  @Nullable Chunk readChunk(@Nullable Batch carriedRow) {
+  @Nullable Chunk readChunk(@Nullable RowRange carriedRow) {
     fillCursors();
     RunCursor limit = findLimit();
     int limitIndex = cursors.indexOf(limit);
-    Batch[] takenRows = new Batch[cursors.size()];
+    RowRange[] takenRows = new RowRange[cursors.size()];
     for (int index = 0; index < takenRows.length; index++) {
       if (index != limitIndex) {
         // The limiting run may have more rows with its last key, and later runs must follow those.
@@ -63,7 +64,7 @@ final class ChunkReader {
         : assembleChunk(carriedRow, takenRows, limitIndex);
   }
 
-  private Chunk assembleChunk(@Nullable Batch carriedRow, Batch[] takenRows, int limitIndex) {
+  private Chunk assembleChunk(@Nullable RowRange carriedRow, RowRange[] takenRows, int limitIndex) {
     List<Chunk.Slice> slices = new ArrayList<>();
     if (carriedRow != null) {
       slices.add(new Chunk.Slice(carriedRow, null));
@@ -77,11 +78,11 @@ final class ChunkReader {
         openRow = index == limitIndex ? rowCount - 1 : openRow;
       }
     }
-    List<Batch> batches = new ArrayList<>(slices.size());
+    List<RowRange> ranges = new ArrayList<>(slices.size());
     for (Chunk.Slice slice : slices) {
-      batches.add(slice.rows());
+      ranges.add(slice.rows());
     }
-    return new Chunk(Batches.concatenate(batches), slices, openRow);
+    return new Chunk(Batches.concatenate(ranges), slices, openRow);
   }
 
   /** Removes the cursors that are exhausted. */

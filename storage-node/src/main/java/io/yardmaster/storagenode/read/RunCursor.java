@@ -4,15 +4,16 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.storagenode.rowset.BinarySearch;
 import io.yardmaster.storagenode.rowset.Keys;
+import io.yardmaster.storagenode.rowset.RowRange;
 
 /** The rows of one run that a merge has decoded and not yet taken. */
 final class RunCursor {
-  private static final Batch NO_ROWS = Batch.of(0);
+  private static final RowRange NO_ROWS = RowRange.of(Batch.of(0));
 
   private final RunReader reader;
   private final int keyColumnCount;
   private final int stepRowCount;
-  private Batch rows = NO_ROWS;
+  private Batch rows = NO_ROWS.batch();
   private Vector[] keys = {};
   private int nextRow;
   private long retainedBytes;
@@ -57,12 +58,12 @@ final class RunCursor {
     return compareWithStepEnd(getStepEnd() - 1, other) < 0;
   }
 
-  Batch takeStep() {
+  RowRange takeStep() {
     return takeRows(getStepEnd() - nextRow);
   }
 
   /** Takes the rows below the last key of the next step of {@code limit}, or up to that key. */
-  Batch takeRowsBefore(RunCursor limit, boolean includesEqualKeys) {
+  RowRange takeRowsBefore(RunCursor limit, boolean includesEqualKeys) {
     int bound = includesEqualKeys ? 1 : 0;
     if (compareWithStepEnd(nextRow, limit) >= bound) {
       return NO_ROWS;
@@ -72,9 +73,9 @@ final class RunCursor {
             getStepEnd() - nextRow, index -> compareWithStepEnd(nextRow + index, limit) < bound));
   }
 
-  private Batch takeRows(int rowCount) {
+  private RowRange takeRows(int rowCount) {
     nextRow += rowCount;
-    return rows.slice(nextRow - rowCount, nextRow);
+    return new RowRange(rows, nextRow - rowCount, nextRow);
   }
 
   private int compareWithStepEnd(int row, RunCursor other) {

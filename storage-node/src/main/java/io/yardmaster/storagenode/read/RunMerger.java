@@ -5,6 +5,7 @@ import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.storagenode.rowset.Batches;
 import io.yardmaster.storagenode.rowset.Keys;
 import io.yardmaster.storagenode.rowset.ReplicaSchema;
+import io.yardmaster.storagenode.rowset.RowRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class RunMerger implements BatchReader {
   private final Purpose purpose;
 
   /** The fold so far of the key at which the last chunk ended. */
-  private @Nullable Batch carriedRow;
+  private @Nullable RowRange carriedRow;
 
   RunMerger(List<RunReader> readers, Projection projection, Purpose purpose) {
     this.projection = projection;
@@ -64,7 +65,7 @@ final class RunMerger implements BatchReader {
               : AggregateFold.foldChunk(chunk, groups, projection);
     }
     int openRow = chunk.openRow() < 0 ? -1 : groups.ids()[chunk.openRow()];
-    carriedRow = openRow < 0 ? null : folded.slice(openRow, openRow + 1);
+    carriedRow = openRow < 0 ? null : new RowRange(folded, openRow, openRow + 1);
     boolean keepsDeletedRows = purpose == Purpose.FOLDING_MERGE && schema.sequenceColumn() != null;
     return Batches.removeRows(
         folded, openRow, keepsDeletedRows ? -1 : projection.getDeleteMarkerIndex());

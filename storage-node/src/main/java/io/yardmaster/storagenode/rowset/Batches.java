@@ -9,20 +9,20 @@ import java.util.List;
 public final class Batches {
   private Batches() {}
 
-  /** Returns the rows of one or more batches of the same types. A single one is not copied. */
-  public static Batch concatenate(List<Batch> batches) {
-    Batch first = batches.getFirst();
-    if (batches.size() == 1) {
-      return first;
+  /** Returns the rows of one or more ranges of the same types. A single batch is not copied. */
+  public static Batch concatenate(List<RowRange> ranges) {
+    RowRange first = ranges.getFirst();
+    if (ranges.size() == 1) {
+      return first.batch().slice(first.fromRow(), first.toRow());
     }
-    int rowCount = (int) Rowset.sum(batches, Batch::getRowCount);
-    Vector[] columns = new Vector[first.getColumnCount()];
+    int rowCount = (int) Rowset.sum(ranges, RowRange::getRowCount);
+    RowRange[] rangeArray = ranges.toArray(new RowRange[ranges.size()]);
+    Vector[] columns = new Vector[first.batch().getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
-      VectorBuilder column = new VectorBuilder(first.getColumn(index).getType(), rowCount);
-      for (Batch batch : batches) {
-        column.appendAll(batch.getColumn(index));
-      }
-      columns[index] = column.build();
+      columns[index] =
+          hasOnlyIntegers(rangeArray, index)
+              ? copySlots(rangeArray, index, rowCount)
+              : copyValues(rangeArray, index, rowCount);
     }
     return Batch.of(rowCount, columns);
   }
@@ -41,5 +41,42 @@ public final class Batches {
       }
     }
     return batch.retainRows(rows, count);
+  }
+
+  private static boolean hasOnlyIntegers(RowRange[] ranges, int index) {
+    for (RowRange range : ranges) {
+      Vector column = range.batch().getColumn(index);
+      if (column.mayHaveNulls() || !column.hasIntegerSlots()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Vector copySlots(RowRange[] ranges, int index, int rowCount) {
+    long[] slots = new long[rowCount];
+    int row = 0;
+    for (RowRange range : ranges) {
+      System.arraycopy(
+          range.batch().getColumn(index).getSlots(),
+          range.fromRow(),
+          slots,
+          row,
+          range.getRowCount());
+      row += range.getRowCount();
+    }
+    return Vector.wrap(ranges[0].batch().getColumn(index).getType(), slots);
+  }
+
+  private static Vector copyValues(RowRange[] ranges, int index, int rowCount) {
+    VectorBuilder output =
+        new VectorBuilder(ranges[0].batch().getColumn(index).getType(), rowCount);
+    for (RowRange range : ranges) {
+      Vector column = range.batch().getColumn(index);
+      for (int row = range.fromRow(); row < range.toRow(); row++) {
+        output.appendFrom(column, row);
+      }
+    }
+    return output.build();
   }
 }

@@ -24,7 +24,7 @@ public final class RunWriter {
   private final int keyColumnCount;
   private final BlockSink sink;
   private final List<Block> blocks = new ArrayList<>();
-  private final List<Batch> pendingBatches = new ArrayList<>();
+  private final List<RowRange> pendingBatches = new ArrayList<>();
   private int pendingRowCount;
   private long pendingBytes;
   private boolean hasDistinctKeys = true;
@@ -41,7 +41,7 @@ public final class RunWriter {
     if (batch.getRowCount() == 0) {
       return;
     }
-    pendingBatches.add(batch);
+    pendingBatches.add(RowRange.of(batch));
     pendingRowCount += batch.getRowCount();
     pendingBytes += batch.getRetainedBytes();
     if (pendingRowCount >= MAX_BLOCK_ROW_COUNT / 2 || pendingBytes >= MAX_PENDING_BYTES) {

@@ -10,6 +10,7 @@ import io.yardmaster.storagenode.log.DamagedDataException;
 import io.yardmaster.storagenode.log.SegmentSet;
 import io.yardmaster.storagenode.read.BatchReader;
 import io.yardmaster.storagenode.rowset.Batches;
+import io.yardmaster.storagenode.rowset.RowRange;
 import io.yardmaster.storagenode.rpc.RequestException;
 import io.yardmaster.storagenode.store.ReplicaIds;
 import io.yardmaster.storagenode.store.Store;
@@ -82,7 +83,7 @@ public final class ReplicaScan implements AutoCloseable {
    * @throws RequestException with CORRUPT_REPLICA if it meets damaged data
    */
   public @Nullable Batch readBatch() {
-    List<Batch> batches = new ArrayList<>();
+    List<RowRange> batches = new ArrayList<>();
     int rowCount = 0;
     long byteCount = 0;
     for (int readCount = 0;
@@ -90,7 +91,7 @@ public final class ReplicaScan implements AutoCloseable {
         readCount++) {
       Batch batch = readTarget(targets.get(targetIndex));
       if (batch != null) {
-        batches.add(batch);
+        batches.add(RowRange.of(batch));
         rowCount += batch.getRowCount();
         byteCount += rowCount < MIN_ROW_COUNT ? batch.getRetainedBytes() : 0;
         if (rowCount >= MIN_ROW_COUNT || byteCount >= MAX_COMBINED_BYTES) {
