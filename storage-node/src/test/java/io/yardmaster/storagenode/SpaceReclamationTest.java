@@ -7,6 +7,7 @@ import static io.yardmaster.storagenode.harness.TestMessages.KEY;
 import static io.yardmaster.storagenode.harness.TestMessages.UNIQUE_SCHEMA;
 import static io.yardmaster.storagenode.harness.TestMessages.VALUE;
 import static io.yardmaster.storagenode.harness.TestMessages.allocateId;
+import static io.yardmaster.storagenode.harness.TestMessages.createComparison;
 import static io.yardmaster.storagenode.harness.TestMessages.createDropRequest;
 import static io.yardmaster.storagenode.harness.TestMessages.createItem;
 import static io.yardmaster.storagenode.harness.TestMessages.createPublishRequest;
@@ -18,6 +19,7 @@ import static io.yardmaster.storagenode.harness.TestMessages.defineReplica;
 import static io.yardmaster.storagenode.harness.TestMessages.getTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.engine.expression.ExpressionCodec;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.PlanNode;
@@ -160,6 +162,23 @@ class SpaceReclamationTest {
 
     waitUntil("the space is free", () -> node.measureDiskUsage() < 6 * MIB);
     assertThat(client.scanRows(replica, 6, COLUMNS)).hasSize(21).contains(createRow(-1L, "6/59"));
+  }
+
+  @Test
+  void foldsMoreRowsThanFitTheHeap() {
+    try (TestNode small =
+        TestNode.startProcess(List.of("-Xmx40m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"))) {
+      ReplicaDefinition replica = small.getClient().createReplica(UNIQUE_SCHEMA);
+      for (long version = 2; version <= 31; version++) {
+        small.getClient().loadRows(replica, version, createLargeRows(10 * version, 20));
+      }
+      PlanNode.Scan.Builder scan =
+          PlanNode.Scan.newBuilder()
+              .addAllColumns(COLUMNS)
+              .setPredicate(ExpressionCodec.encode(createComparison("less", COLUMNS, 1, "00035")));
+
+      assertThat(small.getClient().scanRows(replica, 31, scan)).hasSize(15);
+    }
   }
 
   private static List<List<Object>> createLargeRows(long firstKey, int rowCount) {

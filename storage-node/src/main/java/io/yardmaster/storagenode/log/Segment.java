@@ -33,14 +33,13 @@ final class Segment implements Closeable {
     return sizeBytes;
   }
 
-  byte[] read(int offset, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(length);
+  void read(int offset, byte[] target, int length) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
     while (buffer.hasRemaining()) {
       if (file.read(buffer, (long) offset + buffer.position()) < 0) {
         throw new EOFException("The segment has only %d bytes".formatted(file.size()));
       }
     }
-    return buffer.array();
   }
 
   /** Returns the offset after the written bytes. */

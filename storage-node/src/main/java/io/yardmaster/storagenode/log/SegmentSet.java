@@ -61,12 +61,22 @@ public final class SegmentSet implements Closeable {
 
   /** Returns synced bytes, unchecked. Throws {@link DamagedDataException} if they are missing. */
   public byte[] readBytes(long address, int length) {
+    return readBytes(address, length, new byte[length]);
+  }
+
+  /**
+   * Like {@link #readBytes(long, int)}, but fills and returns {@code buffer} if it is long enough.
+   */
+  public byte[] readBytes(long address, int length, byte[] buffer) {
     Segment segment = segments.get(LogAddress.getSegmentId(address));
     if (segment == null) {
       throw new DamagedDataException("No file holds " + LogAddress.format(address));
     }
     try {
-      return segment.read(LogAddress.getOffset(address), length);
+      byte[] target =
+          length <= buffer.length ? buffer : new byte[Math.max(length, buffer.length * 5 / 4)];
+      segment.read(LogAddress.getOffset(address), target, length);
+      return target;
     } catch (ClosedChannelException e) {
       throw new IOError(e); // The data is intact, so no replica may be marked corrupt.
     } catch (IOException e) {

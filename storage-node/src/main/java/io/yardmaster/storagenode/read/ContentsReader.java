@@ -26,7 +26,7 @@ public final class ContentsReader {
   /** A merge whose runs' blocks together exceed this size holds only a part of each block. */
   public static final long MERGE_BUFFER_BYTES = 4 << 20;
 
-  private final SegmentSet segments;
+  private final BlockCodec codec;
   private final ExpressionCompiler compiler;
   private final ReplicaSchema schema;
   private final ColumnList outputColumns;
@@ -40,7 +40,7 @@ public final class ContentsReader {
       ExpressionCompiler compiler,
       ReplicaSchema schema,
       ColumnList outputColumns) {
-    this.segments = segments;
+    codec = new BlockCodec(segments);
     this.compiler = compiler;
     this.schema = schema;
     this.outputColumns = outputColumns;
@@ -80,8 +80,10 @@ public final class ContentsReader {
     decodedRowCount += rowCount;
   }
 
+  /** The result is valid until the next call. */
   BlockCodec openBlock(Block block, Layout layout) {
-    return new BlockCodec(segments, block, layout);
+    codec.openBlock(block, layout);
+    return codec;
   }
 
   private BatchReader mergeRuns(

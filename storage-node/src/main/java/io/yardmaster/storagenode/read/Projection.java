@@ -22,6 +22,7 @@ final class Projection {
   private final Map<Integer, Integer> indexesById = new HashMap<>();
   private final int[] outputIndexes;
   private final IdentityHashMap<Layout, int[]> storedIndexes = new IdentityHashMap<>(2);
+  private final Map<Integer, Vector> defaults = new HashMap<>();
   private final ReplicaSchema schema;
 
   private final int deleteMarkerIndex;
@@ -63,9 +64,14 @@ final class Projection {
   }
 
   /** Returns a single-row vector with the default of the column at {@code index}. */
-  Vector createDefault(int index) {
-    Column column = columns.get(index);
-    return Vector.of(column.getType(), ColumnList.getDefaultValue(column));
+  Vector getDefault(int index) {
+    Vector value = defaults.get(index);
+    if (value == null) {
+      Column column = columns.get(index);
+      value = Vector.of(column.getType(), ColumnList.getDefaultValue(column));
+      defaults.put(index, value);
+    }
+    return value;
   }
 
   List<DataType> getTypes() {

@@ -65,7 +65,8 @@ final class RunMerger implements BatchReader {
               : AggregateFold.foldChunk(chunk, groups, projection);
     }
     int openRow = chunk.openRow() < 0 ? -1 : groups.ids()[chunk.openRow()];
-    carriedRow = openRow < 0 ? null : new RowRange(folded, openRow, openRow + 1);
+    // A reference to the row would keep every earlier chunk reachable.
+    carriedRow = openRow < 0 ? null : RowRange.of(folded.slice(openRow, openRow + 1).compact());
     boolean keepsDeletedRows = purpose == Purpose.FOLDING_MERGE && schema.sequenceColumn() != null;
     return Batches.removeRows(
         folded, openRow, keepsDeletedRows ? -1 : projection.getDeleteMarkerIndex());

@@ -124,7 +124,7 @@ final class RunReader implements BatchReader {
     for (int index = 0; index < columns.length; index++) {
       columns[index] =
           storedIndexes[index] < 0
-              ? projection.createDefault(index).repeat(0, toRow - fromRow)
+              ? projection.getDefault(index).repeat(0, toRow - fromRow)
               : codec.decodeColumn(storedIndexes[index], fromRow, toRow);
     }
     owner.countDecodedRows(toRow - fromRow);

@@ -8,6 +8,7 @@ import io.yardmaster.engine.vector.ColumnDecoder;
 import io.yardmaster.engine.vector.LittleEndian;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnVector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.storagenode.log.Checksums;
@@ -21,7 +22,7 @@ import java.util.List;
  * one byte that says whether it has NULLs, then the validity, offsets and values of the protocol's
  * batch encoding. A scan reads and checks only the columns that it needs.
  *
- * <p>An instance decodes one block for one thread.
+ * <p>An instance decodes one block at a time, for one thread, and reuses its buffers.
  */
 public final class BlockCodec {
   private static final int DIRECTORY_ENTRY_BYTES = 2 * Integer.BYTES;
@@ -30,32 +31,34 @@ public final class BlockCodec {
   private static final int MAX_SINGLE_READ_BYTES = 16 << 10;
 
   private final SegmentSet segments;
-  private final Block block;
-  private final ColumnList columns;
+  private long address;
+  private int blockLength;
+  private int rowCount;
+  private List<Column> columns = List.of();
 
   /** The whole block, or only its directory. */
-  private final byte[] prefix;
+  private byte[] prefix = {};
 
-  public BlockCodec(SegmentSet segments, Block block, Layout layout) {
-    this(
-        segments,
-        block,
-        layout,
-        block.getLength() <= MAX_SINGLE_READ_BYTES
-            ? block.getLength()
-            : layout.columns().size() * DIRECTORY_ENTRY_BYTES);
+  private int prefixLength;
+  private byte[] columnBuffer = {};
+
+  public BlockCodec(SegmentSet segments) {
+    this.segments = segments;
   }
 
-  private BlockCodec(SegmentSet segments, Block block, Layout layout, int prefixBytes) {
-    this.segments = segments;
-    this.block = block;
-    columns = layout.columns();
-    prefix = segments.readBytes(block.getAddress(), prefixBytes);
+  /** Selects the block that {@link #decodeColumn} reads. */
+  public void openBlock(Block block, Layout layout) {
+    boolean isSmall = block.getLength() <= MAX_SINGLE_READ_BYTES;
+    readPrefix(
+        block,
+        layout,
+        isSmall ? block.getLength() : layout.columns().size() * DIRECTORY_ENTRY_BYTES);
   }
 
   /** Returns the bytes of {@code block}, or throws {@link DamagedDataException}. */
   public static byte[] readVerifiedBytes(SegmentSet segments, Block block, Layout layout) {
-    BlockCodec codec = new BlockCodec(segments, block, layout, block.getLength());
+    BlockCodec codec = new BlockCodec(segments);
+    codec.readPrefix(block, layout, block.getLength());
     for (int index = 0; index < layout.columns().size(); index++) {
       codec.decodeColumn(index, 0, 0);
     }
@@ -101,22 +104,23 @@ public final class BlockCodec {
             ? columns.size() * DIRECTORY_ENTRY_BYTES
             : LittleEndian.readInt(prefix, entryOffset - DIRECTORY_ENTRY_BYTES);
     int end = LittleEndian.readInt(prefix, entryOffset);
-    if (start < 0 || end <= start || end > block.getLength()) {
+    if (start < 0 || end <= start || end > blockLength) {
       throw createDamageException(index);
     }
-    boolean isInPrefix = end <= prefix.length;
-    byte[] bytes =
-        isInPrefix ? prefix : segments.readBytes(block.getAddress() + start, end - start);
+    boolean isInPrefix = end <= prefixLength;
+    if (!isInPrefix) {
+      columnBuffer = segments.readBytes(address + start, end - start, columnBuffer);
+    }
+    byte[] bytes = isInPrefix ? prefix : columnBuffer;
     int offset = isInPrefix ? start : 0;
     if (Checksums.computeChecksum(bytes, offset, end - start)
         != LittleEndian.readInt(prefix, entryOffset + Integer.BYTES)) {
       throw createDamageException(index);
     }
-    DataType type = columns.getTypes().get(index);
+    DataType type = columns.get(index).getType();
     boolean hasNulls = bytes[offset] != 0;
-    int offsetsOffset = offset + 1 + (hasNulls ? Math.ceilDiv(block.getRowCount(), Byte.SIZE) : 0);
-    int valuesOffset =
-        offsetsOffset + (Types.isString(type) ? (block.getRowCount() + 1) * Integer.BYTES : 0);
+    int offsetsOffset = offset + 1 + (hasNulls ? Math.ceilDiv(rowCount, Byte.SIZE) : 0);
+    int valuesOffset = offsetsOffset + (Types.isString(type) ? (rowCount + 1) * Integer.BYTES : 0);
     VectorBuilder column = new VectorBuilder(type, toRow - fromRow);
     ColumnDecoder.appendRows(
         column,
@@ -129,6 +133,15 @@ public final class BlockCodec {
     return column.build();
   }
 
+  private void readPrefix(Block block, Layout layout, int length) {
+    address = block.getAddress();
+    blockLength = block.getLength();
+    rowCount = block.getRowCount();
+    columns = layout.columns().asList();
+    prefixLength = length;
+    prefix = segments.readBytes(address, length, prefix);
+  }
+
   private static int copyBuffer(ByteString buffer, byte[] target, int offset) {
     buffer.copyTo(target, offset);
     return offset + buffer.size();
@@ -137,6 +150,6 @@ public final class BlockCodec {
   private DamagedDataException createDamageException(int index) {
     return new DamagedDataException(
         "Checksum mismatch in column_id=%d of the block at %s"
-            .formatted(columns.get(index).getColumnId(), LogAddress.format(block.getAddress())));
+            .formatted(columns.get(index).getColumnId(), LogAddress.format(address)));
   }
 }

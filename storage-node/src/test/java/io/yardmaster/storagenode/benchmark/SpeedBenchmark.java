@@ -125,7 +125,7 @@ class SpeedBenchmark {
     for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
       double scanMicros =
           measureCpuMicros(
-              5, _ -> client.executePlan(table.createGroupByPlan(List.of(replica), lastVersion)));
+              8, _ -> client.executePlan(table.createGroupByPlan(List.of(replica), lastVersion)));
       double lookUpMicros =
           measureCpuMicros(
               500, _ -> client.executePlan(table.createLookUpPlan(replica, lastVersion, rowCount)));

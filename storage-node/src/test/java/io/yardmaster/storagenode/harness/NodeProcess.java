@@ -22,9 +22,9 @@ public final class NodeProcess implements Closeable {
   public static final List<String> SMALL_NODE_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",
-          "-Xms16m",
+          "-Xms64m",
           "-Xmx128m",
-          "-Xmn8m",
+          "-Xmn32m",
           "-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=1",
           "-XX:+UseCompactObjectHeaders",
