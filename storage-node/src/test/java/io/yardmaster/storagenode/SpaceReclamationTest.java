@@ -170,7 +170,7 @@ class SpaceReclamationTest {
         TestNode.startProcess(List.of("-Xmx40m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"))) {
       ReplicaDefinition replica = small.getClient().createReplica(UNIQUE_SCHEMA);
       for (long version = 2; version <= 31; version++) {
-        small.getClient().loadRows(replica, version, createLargeRows(10 * version, 20));
+        small.getClient().loadRows(replica, version, COLUMNS, createLargeRows(10 * version, 20));
       }
       PlanNode.Scan.Builder scan =
           PlanNode.Scan.newBuilder()
