@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * connection is read meanwhile. See journal/node-threads.md.
  */
 final class GroupCommitter {
-  private static final long MAX_INLINE_BYTES = -1;
+  private static final long MAX_INLINE_BYTES = 16 << 10;
   private static final long MAX_INLINE_SYNC_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Beyond this, whoever appends to the log waits for the disk. */
