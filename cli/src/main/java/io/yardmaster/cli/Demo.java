@@ -7,7 +7,11 @@ import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -93,8 +97,8 @@ final class Demo {
 
   private void showLoad(CoordinatorClient client, String expectedStatus) {
     printIndented(
-        "$ curl -u root: -H label:%s -H column_separator:, -T scans.csv http://%s/api/%s/%s/_stream_load"
-            .formatted(formatLabel(1), client.httpAddress(), DATABASE, TABLE));
+        "$ curl -u root: -H label:%s -H column_separator:, -T %s http://%s/api/%s/%s/_stream_load"
+            .formatted(formatLabel(1), writeFirstBatch(), client.httpAddress(), DATABASE, TABLE));
     JsonNode reply = sendBatch(client, 1);
     if (!reply.path("Status").asText().equals(expectedStatus)) {
       throw new ClusterException(
@@ -105,6 +109,15 @@ final class Demo {
             .filter(reply::has)
             .map(field -> "\"%s\": %s".formatted(field, reply.get(field)))
             .collect(Collectors.joining(", ", "{", ", ...}")));
+  }
+
+  /** Writes the file that the printed {@code curl} command sends. */
+  private Path writeFirstBatch() {
+    try {
+      return Files.writeString(cluster.getDirectory().path().resolve("scans.csv"), formatBatch(1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void loadThroughFailover(CoordinatorClient client, Member master) {
