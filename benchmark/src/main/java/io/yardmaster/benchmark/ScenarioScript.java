@@ -62,9 +62,11 @@ final class ScenarioScript {
     List<Violation> violations = new ArrayList<>();
     if (faultsInjected) {
       Progress.print("Waiting for repair, and comparing all replicas");
-      new ReplicaAudit(getLocal().cluster().getNodes())
-          .verifyRepair(REPAIR_TIMEOUT)
-          .ifPresent(violations::add);
+      ReplicaAudit audit = new ReplicaAudit(getLocal().cluster().getNodes());
+      audit.verifyRepair(REPAIR_TIMEOUT).ifPresent(violations::add);
+      if (scenario == Scenario.RANDOM_FAULTS) {
+        audit.verifyCleanup(REPAIR_TIMEOUT).ifPresent(violations::add);
+      }
     }
     fencingResult.ifPresent(
         result -> {

@@ -70,20 +70,17 @@ public final class ReplicaAudit {
         .map(finding -> new Violation(Violation.Kind.UNREPAIRED, finding));
   }
 
+  /** Waits until no node holds a staged rowset. No load may be running or pre-committed. */
+  public Optional<Violation> verifyCleanup(Duration timeout) {
+    return Polling.waitUntilAbsent(timeout, this::findStagedRowset)
+        .map(finding -> new Violation(Violation.Kind.UNREPAIRED, finding));
+  }
+
   /** Makes one pass, and describes the first problem that it meets. */
   Optional<String> findIncompleteTablet() {
     Polling.sleep(PASS_INTERVAL);
     try {
-      List<Replica> replicas = new ArrayList<>();
-      for (Member node : nodes) {
-        try (NodeProbe probe = new NodeProbe(node)) {
-          probe
-              .fetchReplicas()
-              .getGetReplicas()
-              .getReplicasList()
-              .forEach(info -> replicas.add(new Replica(node, info)));
-        }
-      }
+      List<Replica> replicas = listReplicas();
       if (targetVersions.isEmpty()) {
         replicas.forEach(
             replica ->
@@ -94,6 +91,38 @@ public final class ReplicaAudit {
       return laggingTablet.isPresent()
           ? laggingTablet
           : findDivergentTablet(replicas.stream().filter(this::isCurrent).toList());
+    } catch (IOException e) {
+      return Optional.of(e.toString());
+    }
+  }
+
+  private List<Replica> listReplicas() throws IOException {
+    List<Replica> replicas = new ArrayList<>();
+    for (Member node : nodes) {
+      try (NodeProbe probe = new NodeProbe(node)) {
+        probe
+            .fetchReplicas()
+            .getGetReplicas()
+            .getReplicasList()
+            .forEach(info -> replicas.add(new Replica(node, info)));
+      }
+    }
+    return replicas;
+  }
+
+  private Optional<String> findStagedRowset() {
+    Polling.sleep(PASS_INTERVAL);
+    try {
+      return listReplicas().stream()
+          .filter(replica -> replica.info().getStagedTxnIdsCount() > 0)
+          .map(
+              replica ->
+                  "tablet_id=%d on %s keeps the staged transactions %s"
+                      .formatted(
+                          replica.info().getTabletId(),
+                          replica,
+                          replica.info().getStagedTxnIdsList()))
+          .findFirst();
     } catch (IOException e) {
       return Optional.of(e.toString());
     }

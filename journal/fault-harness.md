@@ -1,0 +1,38 @@
+# Faults on real processes
+
+## Problem
+
+The simulator replaces the journal, the nodes and the sockets with models. Whatever lives in those
+(the Raft library, RocksDB, reconnection, recovery from disk) needs faults on real processes, and a
+developer must be able to run them on one machine without root.
+
+## Partitions
+
+| Option | Verdict |
+|---|---|
+| Network namespaces with `tc` or a firewall | Real packet loss, but it needs privileges, and members would leave loopback and need secrets. Not built. |
+| A switch inside our RPC client | The storage nodes cannot change, so their reports and clones would be out of reach, and production code would carry test hooks. Not built. |
+| **A proxy on each member's advertised port** | Chosen. It needs one setting, `rpc_listen_address`, which NAT needs too. |
+
+All connections come from 127.0.0.1, so the proxy finds the sender through `/proc/net/tcp` and the
+members' descriptors. It holds bytes back instead of dropping them, as TCP's retransmission does.
+That turned out to be the way to test fencing: a master that is merely paused has an order in flight
+only by luck, whereas held orders are certain to arrive after the new epoch. In the first run the
+nodes refused 4 heartbeats and 3 publishes of the old master.
+
+What the proxy cannot do: a connection attempt across a partition succeeds and then stays silent
+instead of timing out, and one to a dead member is closed instead of refused.
+
+## Disks
+
+A small tmpfs would give a true `ENOSPC`, but needs a mount. A file size limit of 0, set with
+`prlimit` on the running process, fails every write instead. Bits are flipped only in bytes that are
+not zero, because a node's preallocated log is mostly zeros.
+
+Repair is judged on the nodes, by scanning every replica. Asking the master would trust the code
+under test.
+
+## Launcher
+
+`cluster status` took 1.6 s of CPU time on a loaded 8-core VM. A class archive for the command
+lowered that only to 1.4 s (one run each; picocli's classes were not archived), and was left out.
