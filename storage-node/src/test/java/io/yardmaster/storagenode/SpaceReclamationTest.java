@@ -7,6 +7,7 @@ import static io.yardmaster.storagenode.harness.TestMessages.KEY;
 import static io.yardmaster.storagenode.harness.TestMessages.UNIQUE_SCHEMA;
 import static io.yardmaster.storagenode.harness.TestMessages.VALUE;
 import static io.yardmaster.storagenode.harness.TestMessages.allocateId;
+import static io.yardmaster.storagenode.harness.TestMessages.createColumn;
 import static io.yardmaster.storagenode.harness.TestMessages.createComparison;
 import static io.yardmaster.storagenode.harness.TestMessages.createDropRequest;
 import static io.yardmaster.storagenode.harness.TestMessages.createItem;
@@ -20,6 +21,8 @@ import static io.yardmaster.storagenode.harness.TestMessages.getTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.engine.expression.ExpressionCodec;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.PlanNode;
@@ -39,6 +42,8 @@ import org.junit.jupiter.api.Test;
 
 class SpaceReclamationTest {
   private static final long MIB = 1 << 20;
+  private static final List<String> TINY_HEAP_OPTIONS =
+      List.of("-Xmx40m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   private static final List<Column> COLUMNS = List.of(KEY, VALUE);
 
   @AutoClose
@@ -166,8 +171,7 @@ class SpaceReclamationTest {
 
   @Test
   void foldsMoreRowsThanFitTheHeap() {
-    try (TestNode small =
-        TestNode.startProcess(List.of("-Xmx40m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"))) {
+    try (TestNode small = TestNode.startProcess(TINY_HEAP_OPTIONS)) {
       ReplicaDefinition replica = small.getClient().createReplica(UNIQUE_SCHEMA);
       for (long version = 2; version <= 31; version++) {
         small.getClient().loadRows(replica, version, COLUMNS, createLargeRows(10 * version, 20));
@@ -178,6 +182,26 @@ class SpaceReclamationTest {
               .setPredicate(ExpressionCodec.encode(createComparison("less", COLUMNS, 1, "00035")));
 
       assertThat(small.getClient().scanRows(replica, 31, scan)).hasSize(15);
+    }
+  }
+
+  @Test
+  void foldsMoreCopiesOfADefaultThanFitTheHeap() {
+    try (TestNode small = TestNode.startProcess(TINY_HEAP_OPTIONS)) {
+      ReplicaDefinition replica = small.getClient().createReplica(UNIQUE_SCHEMA);
+      List<List<Object>> keys =
+          LongStream.range(0, 1000).mapToObj(TestMessages::createRow).toList();
+      small.getClient().loadRows(replica, 2, List.of(KEY), keys);
+      small.getClient().loadRows(replica, 3, List.of(KEY), keys);
+      List<Column> columns =
+          List.of(
+              KEY, createColumn(9, Types.STRING, Aggregation.NO_AGGREGATION, "x".repeat(60_000)));
+      PlanNode.Scan.Builder scan =
+          PlanNode.Scan.newBuilder()
+              .addAllColumns(columns)
+              .setPredicate(ExpressionCodec.encode(createComparison("is_null", columns, 1)));
+
+      assertThat(small.getClient().scanRows(replica, 3, scan)).isEmpty();
     }
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * no index is stored, and only runs that are sought in have one in memory.
  */
 final class RunReader implements BatchReader {
+  /** Bounds a batch's copies of long default values, which the size of a block does not reflect. */
+  private static final int MAX_DEFAULT_BYTES = 256 << 10;
+
   private final ContentsReader owner;
   private final Run run;
   private final Projection projection;
@@ -87,12 +90,23 @@ final class RunReader implements BatchReader {
               BinarySearch.countLeadingMatches(rowCount, row -> range.startsAfter(keys, row)));
       endRow = BinarySearch.countLeadingMatches(rowCount, row -> !range.endsBefore(keys, row));
     }
-    int toRow = Math.min(endRow, fromRow + Math.ceilDiv(rowCount, batchesPerBlock));
+    int toRow = Math.min(endRow, fromRow + getMaxBatchRowCount(rowCount));
     nextRow = toRow < endRow ? toRow : 0;
     if (toRow == endRow) {
       blockIndex = endRow < rowCount ? blockCount : blockIndex + 1;
     }
     return fromRow < toRow ? removeDeletedRows(decodeRows(codec, fromRow, toRow)) : null;
+  }
+
+  private int getMaxBatchRowCount(int blockRowCount) {
+    long defaultBytes = 1;
+    for (int index = 0; index < storedIndexes.length; index++) {
+      if (storedIndexes[index] < 0) {
+        defaultBytes += projection.getColumn(index).getDefaultValue().getSerializedSize();
+      }
+    }
+    return Math.clamp(
+        MAX_DEFAULT_BYTES / defaultBytes, 1, Math.ceilDiv(blockRowCount, batchesPerBlock));
   }
 
   private boolean isBeforeRange(int index) {
