@@ -4,7 +4,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Call;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
-import io.yardmaster.query.pruning.ColumnCondition.Comparison;
+import io.yardmaster.query.pruning.Condition.Comparison;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ interface BoundsMatcher {
             case "in" -> compileInList(call.arguments(), partitionColumns);
             case "is_null" -> compileNullTest(call, partitionColumns, Match.ALL, Match.NONE);
             case "is_not_null" -> compileNullTest(call, partitionColumns, Match.NONE, Match.ALL);
-            default -> compileCondition(ColumnCondition.parseCall(call), partitionColumns);
+            default -> compileCondition(Condition.parseCall(call), partitionColumns);
           };
     };
   }
@@ -53,40 +53,41 @@ interface BoundsMatcher {
   }
 
   private static BoundsMatcher compileInList(List<Expr> arguments, List<Integer> partitionColumns) {
-    if (findBoundsIndex(arguments.getFirst(), partitionColumns) < 0) {
+    if (BoundedOperand.compile(arguments.getFirst(), partitionColumns) == null) {
       return UNKNOWN;
     }
     return matchAny(
         arguments.stream()
             .skip(1)
-            .map(
-                value ->
-                    ColumnCondition.parseOperands(arguments.getFirst(), Comparison.EQUAL, value))
+            .map(value -> Condition.parseOperands(arguments.getFirst(), Comparison.EQUAL, value))
             .map(condition -> compileCondition(condition, partitionColumns))
             .toList());
   }
 
   private static BoundsMatcher compileNullTest(
       Call call, List<Integer> partitionColumns, Match ifAlwaysNull, Match ifNeverNull) {
-    int index = findBoundsIndex(call.arguments().getFirst(), partitionColumns);
-    if (index < 0) {
+    BoundedOperand operand = BoundedOperand.compile(call.arguments().getFirst(), partitionColumns);
+    if (operand == null) {
       return UNKNOWN;
     }
     return bounds -> {
-      if (bounds.get(index).isAlwaysNull()) {
+      if (operand.getBounds(bounds).isAlwaysNull()) {
         return ifAlwaysNull;
       }
-      return bounds.get(index).mayBeNull() ? Match.UNKNOWN : ifNeverNull;
+      return operand.getBounds(bounds).mayBeNull() ? Match.UNKNOWN : ifNeverNull;
     };
   }
 
   private static BoundsMatcher compileCondition(
-      @Nullable ColumnCondition condition, List<Integer> partitionColumns) {
-    if (condition == null || !partitionColumns.contains(condition.column())) {
+      @Nullable Condition condition, List<Integer> partitionColumns) {
+    if (condition == null) {
       return UNKNOWN;
     }
-    int index = partitionColumns.indexOf(condition.column());
-    return bounds -> matchCondition(bounds.get(index), condition.comparison(), condition.value());
+    BoundedOperand operand = BoundedOperand.compile(condition.operand(), partitionColumns);
+    return operand == null
+        ? UNKNOWN
+        : bounds ->
+            matchCondition(operand.getBounds(bounds), condition.comparison(), condition.value());
   }
 
   private static Match matchCondition(ColumnBounds bounds, Comparison comparison, Object value) {
@@ -105,12 +106,6 @@ interface BoundsMatcher {
             || (equal && !comparison.acceptsEqual())
             || (greater && !comparison.acceptsGreater());
     return mayReject || bounds.mayBeNull() ? Match.UNKNOWN : Match.ALL;
-  }
-
-  private static int findBoundsIndex(Expr operand, List<Integer> partitionColumns) {
-    return operand instanceof ColumnReference column
-        ? partitionColumns.indexOf(column.index())
-        : -1;
   }
 
   private static BoundsMatcher matchAll(List<BoundsMatcher> operands) {

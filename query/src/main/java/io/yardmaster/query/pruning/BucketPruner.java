@@ -8,7 +8,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.query.pruning.ColumnCondition.Comparison;
+import io.yardmaster.query.pruning.Condition.Comparison;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,9 +88,9 @@ final class BucketPruner {
               arguments.subList(1, arguments.size()),
               value ->
                   listValuesOfCondition(
-                      ColumnCondition.parseOperands(arguments.getFirst(), Comparison.EQUAL, value),
+                      Condition.parseOperands(arguments.getFirst(), Comparison.EQUAL, value),
                       column));
-      default -> listValuesOfCondition(ColumnCondition.parseCall(call), column);
+      default -> listValuesOfCondition(Condition.parseCall(call), column);
     };
   }
 
@@ -106,9 +106,10 @@ final class BucketPruner {
   }
 
   private static @Nullable List<Object> listValuesOfCondition(
-      @Nullable ColumnCondition condition, int column) {
+      @Nullable Condition condition, int column) {
     return condition != null
-            && condition.column() == column
+            && condition.operand() instanceof Expr.ColumnReference operand
+            && operand.index() == column
             && condition.comparison().equals(Comparison.EQUAL)
         ? List.of(condition.value())
         : null;

@@ -5,6 +5,8 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.protocol.DataType;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +25,7 @@ record ColumnBounds(@Nullable Object low, @Nullable Object high, UpperEnd upperE
     UNBOUNDED
   }
 
-  private static final ColumnBounds ALL = new ColumnBounds(null, null, UpperEnd.UNBOUNDED);
+  static final ColumnBounds ALL = new ColumnBounds(null, null, UpperEnd.UNBOUNDED);
 
   /**
    * Returns alternatives, each with the bounds of every partition column. Every row of the
@@ -75,6 +77,8 @@ record ColumnBounds(@Nullable Object low, @Nullable Object high, UpperEnd upperE
       case Long number when number > Long.MIN_VALUE ->
           new ColumnBounds(low, number - 1, UpperEnd.INCLUSIVE);
       case LocalDate date -> new ColumnBounds(low, date.minusDays(1), UpperEnd.INCLUSIVE);
+      case LocalDateTime time ->
+          new ColumnBounds(low, time.minus(1, ChronoUnit.MICROS), UpperEnd.INCLUSIVE);
       case null, default -> new ColumnBounds(low, high, UpperEnd.EXCLUSIVE);
     };
   }

@@ -3,12 +3,11 @@ package io.yardmaster.query.pruning;
 import com.google.common.collect.ImmutableMap;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Call;
-import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
 import org.jspecify.annotations.Nullable;
 
-/** A comparison of one column with a constant that is not NULL. */
-record ColumnCondition(int column, Comparison comparison, Object value) {
+/** A comparison of an operand with a constant that is not NULL. */
+record Condition(Expr operand, Comparison comparison, Object value) {
   /** An operator, as the outcomes of a three-way comparison that it accepts. */
   record Comparison(boolean acceptsLess, boolean acceptsEqual, boolean acceptsGreater) {
     static final Comparison EQUAL = new Comparison(false, true, false);
@@ -28,7 +27,7 @@ record ColumnCondition(int column, Comparison comparison, Object value) {
   }
 
   /** Returns null if {@code call} has another form. */
-  static @Nullable ColumnCondition parseCall(Call call) {
+  static @Nullable Condition parseCall(Call call) {
     Comparison comparison = Comparison.BY_FUNCTION.get(call.function());
     if (comparison == null) {
       return null;
@@ -40,12 +39,10 @@ record ColumnCondition(int column, Comparison comparison, Object value) {
         : parseOperands(left, comparison, right);
   }
 
-  /** Returns null unless {@code left} is a column and {@code right} a constant other than NULL. */
-  static @Nullable ColumnCondition parseOperands(Expr left, Comparison comparison, Expr right) {
-    return left instanceof ColumnReference column
-            && right instanceof Constant constant
-            && constant.value() != null
-        ? new ColumnCondition(column.index(), comparison, constant.value())
+  /** Returns null unless {@code right} is a constant other than NULL. */
+  static @Nullable Condition parseOperands(Expr left, Comparison comparison, Expr right) {
+    return right instanceof Constant constant && constant.value() != null
+        ? new Condition(left, comparison, constant.value())
         : null;
   }
 }
