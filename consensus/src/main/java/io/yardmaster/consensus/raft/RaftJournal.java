@@ -300,7 +300,14 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     RunningJournal journal = running;
     return journal == null
         ? CompletableFuture.completedFuture(durableState.describeMember(0))
-        : CompletableFuture.supplyAsync(journal::describeMember, Thread::startVirtualThread);
+        : CompletableFuture.supplyAsync(journal::describeMember, Thread::startVirtualThread)
+            .exceptionally(
+                failure -> {
+                  throw new YardmasterException(
+                      ErrorCode.UNAVAILABLE,
+                      "The journal has stopped: " + failure.getMessage(),
+                      failure);
+                });
   }
 
   private CompletableFuture<Void> startReadIndex() {

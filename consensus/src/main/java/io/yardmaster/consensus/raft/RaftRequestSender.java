@@ -21,10 +21,17 @@ import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.rpc.PeerClient;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends the library's requests through a {@link PeerClient}. Thread-safe, and never blocks. */
 final class RaftRequestSender {
+  private static final Logger logger = LoggerFactory.getLogger(RaftRequestSender.class);
+
   /** A late answer to a heartbeat or a vote is still useful, and TCP makes resending pointless. */
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,6 +39,7 @@ final class RaftRequestSender {
   private final NodeImpl node;
   private final DurableState state;
   private final SnapshotManager snapshots;
+  private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
       PeerClient client, NodeImpl node, DurableState state, SnapshotManager snapshots) {
@@ -60,6 +68,15 @@ final class RaftRequestSender {
       case GetFileRequest request -> invocation.send(RaftMethod.GET_FILE, request);
       case InstallSnapshotRequest request -> sendIntactSnapshot(invocation, request);
       default -> throw new IllegalArgumentException("Unexpected request " + message.getClass());
+    }
+  }
+
+  /** Logs changes only. The library's own warnings repeat several times a second. */
+  private void logReachability(String address, @Nullable Throwable failure) {
+    if (failure != null && silentAddresses.add(address)) {
+      logger.warn("The coordinator at {} does not answer: {}", address, failure.getMessage());
+    } else if (failure == null && silentAddresses.remove(address)) {
+      logger.info("The coordinator at {} answers again", address);
     }
   }
 
@@ -127,6 +144,7 @@ final class RaftRequestSender {
           .call(address, method.rpcMethod(), request, timeout)
           .whenCompleteAsync(
               (reply, failure) -> {
+                logReachability(address, failure);
                 if (failure == null) {
                   handleReply(method, request, reply);
                 } else {
