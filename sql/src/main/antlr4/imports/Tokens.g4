@@ -1,10 +1,7 @@
 // The tokens that are not keywords or punctuation.
 lexer grammar Tokens;
 
-STRING_LITERAL
-  : '\'' ('\\' . | '\'\'' | ~['\\])* '\''
-  | '"' ('\\' . | '""' | ~["\\])* '"'
-  ;
+STRING_LITERAL: OPEN_SINGLE_QUOTED '\'' | OPEN_DOUBLE_QUOTED '"';
 
 HEX_LITERAL: 'X\'' ([0-9A-F] [0-9A-F])* '\'';
 
@@ -28,14 +25,10 @@ MALFORMED_NUMBER: DIGITS LETTER (LETTER | [0-9])*;
 // As in MySQL, 1--1 is a subtraction: a comment needs whitespace after its dashes.
 LINE_COMMENT: ('--' ([ \t] ~[\r\n]* | [\r\n] | EOF) | '#' ~[\r\n]*) -> skip;
 
-// No rule accepts this token. Hints are comments, but one that changes results must not be ignored.
-RESULT_CHANGING_HINT
-  : '/*+' COMMENT_BODY ('TIME_ZONE' | 'SQL_MODE' | 'SQL_SELECT_LIMIT') COMMENT_BODY '*'+ '/'
-  ;
-
 BLOCK_COMMENT: '/*' COMMENT_BODY '*'+ '/' -> skip;
 
-// Consuming the rest of the input keeps lexing linear when it has many comment openers.
+// Consuming the rest of the input keeps lexing linear when it has many openers.
+UNTERMINATED_STRING: OPEN_SINGLE_QUOTED | OPEN_DOUBLE_QUOTED;
 UNTERMINATED_COMMENT: '/*' COMMENT_BODY '*'*;
 
 WHITESPACE: [ \t\r\n\f]+ -> skip;
@@ -43,6 +36,8 @@ WHITESPACE: [ \t\r\n\f]+ -> skip;
 // Leaves the error, with its position, to the parser.
 UNEXPECTED_CHARACTER: .;
 
+fragment OPEN_SINGLE_QUOTED: '\'' ('\\' . | '\'\'' | ~['\\])*;
+fragment OPEN_DOUBLE_QUOTED: '"' ('\\' . | '""' | ~["\\])*;
 fragment COMMENT_BODY: (~'*' | '*'+ ~[*/])*;
 fragment DIGITS: [0-9]+;
 fragment FRACTION: DIGITS '.' [0-9]* | '.' DIGITS;

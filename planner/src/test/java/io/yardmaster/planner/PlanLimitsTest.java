@@ -88,8 +88,33 @@ class PlanLimitsTest {
   }
 
   @Test
-  void refusesTooManyJoinsAndColumns() {
+  void refusesConstantsThatGrowWhenFolded() {
+    assertRefused("select " + repeat(100, "repeat('x', 1000000 + %d)", ","), "constant strings");
+  }
+
+  @Test
+  void refusesALargePredicateOverManyTables() {
+    String union = repeat(900, "select id + %d id from events", " union all ");
+
+    assertRefused(
+        "select 1 from (%s) t where id in (%s)".formatted(union, repeat(20_000, "%d", ",")),
+        "size of predicates");
+  }
+
+  @Test
+  void refusesManyNamesOverManyColumns() {
+    String wideTable = "(select " + repeat(4_000, "1 c%d", ",") + ") t";
+
+    assertRefused(
+        "select least(%s) from %s".formatted(repeat(26_000, "c0", ","), wideTable),
+        "number of names");
+  }
+
+  @Test
+  void refusesTooManyJoinsConjunctsAndColumns() {
     assertRefused("select 1 from " + repeat(130, "hubs h%d", ","), "number of joins");
+    assertRefused(
+        "select 1 from hubs where " + repeat(5_001, "hub <> %d", " and "), "joined by AND");
     assertRefused("select " + repeat(4_097, "%d", ","), "number of columns");
   }
 

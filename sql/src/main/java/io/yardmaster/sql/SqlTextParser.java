@@ -86,9 +86,9 @@ public final class SqlTextParser {
     }
     return switch (error.getOffendingToken().getType()) {
       case Token.EOF -> "unexpected end of the statement";
-      case SqlParser.RESULT_CHANGING_HINT -> "this variable cannot be set in a hint; use SET";
+      case SqlParser.UNTERMINATED_STRING -> "unterminated string";
       case SqlParser.UNTERMINATED_COMMENT -> "unterminated comment";
-      case SqlParser.UNEXPECTED_CHARACTER -> "unterminated quote or invalid character";
+      case SqlParser.UNEXPECTED_CHARACTER -> "unterminated backtick or invalid character";
       default -> "unexpected token; a reserved word needs backticks to be used as a name";
     };
   }

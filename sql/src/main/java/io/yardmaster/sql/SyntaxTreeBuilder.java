@@ -26,6 +26,7 @@ public final class SyntaxTreeBuilder {
   private final SqlText text;
   private final ExpressionTreeBuilder expressions;
   private int depth;
+  private long windowTokenCount;
 
   public SyntaxTreeBuilder(SqlText text) {
     this.text = text;
@@ -62,6 +63,12 @@ public final class SyntaxTreeBuilder {
     T subtree = builder.get();
     depth -= levelCount;
     return subtree;
+  }
+
+  /** A named window is copied to each call that uses it. */
+  void countWindowTokens(SqlParser.WindowContext window) {
+    windowTokenCount += window.getSourceInterval().length();
+    SqlLimits.checkLimit("the token count of windows", windowTokenCount, SqlLimits.MAX_TOKEN_COUNT);
   }
 
   List<SortItem> buildSortItems(SqlParser.@Nullable OrderByContext context) {

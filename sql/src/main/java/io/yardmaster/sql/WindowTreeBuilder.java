@@ -13,6 +13,7 @@ final class WindowTreeBuilder {
       SqlParser.FunctionCallContext call, SyntaxTreeBuilder queries) {
     SqlParser.WindowContext window =
         call.window() == null ? findNamedWindow(call.identifier()) : call.window();
+    queries.countWindowTokens(window);
     return queries.buildNested(
         1,
         () ->

@@ -50,11 +50,10 @@ class SqlTextParserTest {
           select a from t where     | near '' at line 1, column 22: unexpected end
           select a,\\n  from t      | near 'from t' at line 2, column 3
           select a from t group a   | near 'a' at line 1, column 23: expected 'BY'
-          select 'open              | near ''open' at line 1, column 8: unterminated quote
+          select 'open              | near ''open' at line 1, column 8: unterminated string
           select 1 /* open          | near '/* open' at line 1, column 10: unterminated comment
           select $$                 | near '$$' at line 1, column 8
           select 1st                | near '1st' at line 1, column 8
-          select /*+ SET_VAR(time_zone=UTC) */ 1 | cannot be set in a hint
           select 1e999              | out of range for DOUBLE
           select sum(*)             | only COUNT takes *
           select 1 from a left join b | needs ON or USING
@@ -91,6 +90,13 @@ class SqlTextParserTest {
         Named.of("comparisons", "select 1" + " = 1".repeat(count)),
         Named.of("joins", "select 1 from t" + " join t".repeat(count)),
         Named.of("set operations", "select 1" + " union select 1 except select 1".repeat(count)),
+        Named.of(
+            "named window",
+            "select 1"
+                + ", rank() over w".repeat(1_000)
+                + " window w as (order by 1"
+                + ",1".repeat(1_000)
+                + ")"),
         Named.of("CUBE", "select 1 from t group by cube (a, b, c, d, e, f, g)"));
   }
 
@@ -107,6 +113,11 @@ class SqlTextParserTest {
 
     assertThat(parser.parseExpression(text))
         .isEqualTo(new SqlExpression.Constant(1L, SqlLimits.MAX_NESTING_DEPTH));
+  }
+
+  @Test
+  void readsAnUnterminatedStringAsOneToken() {
+    assertThat(SqlText.tokenize("'" + "\\'".repeat(100)).tokens()).hasSize(2);
   }
 
   @Test

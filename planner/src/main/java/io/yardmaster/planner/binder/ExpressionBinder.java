@@ -46,7 +46,9 @@ final class ExpressionBinder {
   }
 
   Expr bindPredicate(SqlExpression expression) {
-    return Coercions.cast(bindExpression(expression), Types.BOOLEAN);
+    Expr predicate = Coercions.cast(bindExpression(expression), Types.BOOLEAN);
+    context.getLimits().countPredicate(predicate);
+    return predicate;
   }
 
   List<Expr> bindExpressions(List<SqlExpression> expressions) {
@@ -119,6 +121,7 @@ final class ExpressionBinder {
 
   /** A column of the FROM clause precedes an alias, unless grouping has made it unavailable. */
   private Expr bindColumn(List<String> name) {
+    context.getLimits().countNameLookup(aliases.items().size());
     SelectList.Item alias = aliases.findItem(name);
     Field field = alias != null && repeatsColumnOfSameName(alias) ? null : block.findField(name);
     if (alias != null && (field == null || prefersAliasTo(field))) {

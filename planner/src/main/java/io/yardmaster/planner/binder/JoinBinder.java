@@ -52,6 +52,7 @@ final class JoinBinder {
   }
 
   Relation bindJoin() {
+    PlanLimits.checkColumnCount(left.getFields().size() + right.getFields().size());
     checkDistinctAliases();
     SqlExpression condition = join.condition();
     if (condition == null) {

@@ -21,10 +21,21 @@ final class PlanLimits {
   /** Each call counts with its whole subtree, as in the passes that compare or hash expressions. */
   private static final int MAX_TOTAL_EXPRESSION_SIZE = 10_000_000;
 
+  /** Push-down may copy every predicate to every table. */
+  private static final int MAX_PREDICATE_SIZE_TIMES_SOURCES = 10_000_000;
+
+  /** Calcite compares each conjunct of a join condition with each other. */
+  private static final int MAX_CONJUNCT_COUNT = 5_000;
+
+  private static final int MAX_NAME_COMPARISON_COUNT = 100_000_000;
+
   private int queryDepth;
   private int sourceCount;
   private int joinCount;
+  private int conjunctCount;
   private long totalExpressionSize;
+  private long totalPredicateSize;
+  private long nameComparisonCount;
 
   Relation bindNestedQuery(Supplier<Relation> binder) {
     checkLimit("the depth of queries and views", ++queryDepth, MAX_QUERY_DEPTH);
@@ -45,6 +56,24 @@ final class PlanLimits {
   void countExpression(Expr expression) {
     totalExpressionSize += countNodes(expression, 0);
     checkLimit("the total size of expressions", totalExpressionSize, MAX_TOTAL_EXPRESSION_SIZE);
+  }
+
+  void countPredicate(Expr predicate) {
+    conjunctCount += predicate.getConjuncts().size();
+    checkLimit("the number of conditions joined by AND", conjunctCount, MAX_CONJUNCT_COUNT);
+    totalPredicateSize += countNodes(predicate, 0);
+    checkLimit(
+        "the size of predicates times the number of tables",
+        totalPredicateSize * sourceCount,
+        MAX_PREDICATE_SIZE_TIMES_SOURCES);
+  }
+
+  void countNameLookup(int candidateCount) {
+    nameComparisonCount += candidateCount;
+    checkLimit(
+        "the number of names times the number of columns",
+        nameComparisonCount,
+        MAX_NAME_COMPARISON_COUNT);
   }
 
   static void checkColumnCount(int columnCount) {

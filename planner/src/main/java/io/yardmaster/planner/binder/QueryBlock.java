@@ -88,6 +88,7 @@ final class QueryBlock {
   }
 
   @Nullable Field findField(List<String> name) {
+    context.getLimits().countNameLookup(fields.size());
     // Outside a query there is only one table, whatever the name calls it.
     Field field = Field.findField(fields, node == null ? List.of(name.getLast()) : name);
     if (field != null) {

@@ -10,6 +10,7 @@ import io.yardmaster.engine.type.Casts;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Status;
+import io.yardmaster.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -20,13 +21,27 @@ import java.util.function.IntFunction;
  * every execution of a cached plan.
  */
 public final class ConstantFolder {
+  /** REPEAT makes a megabyte of a few tokens, and constants are outside the query memory limit. */
+  private static final int MAX_TOTAL_STRING_LENGTH = 2 * SqlLimits.MAX_TEXT_LENGTH;
+
   private final IntFunction<Constant> slotValues;
+  private long totalStringLength;
 
   public ConstantFolder(IntFunction<Constant> slotValues) {
     this.slotValues = slotValues;
   }
 
   public Expr fold(Expr expression) {
+    Expr folded = foldNode(expression);
+    if (folded instanceof Constant(_, String text)) {
+      totalStringLength += text.length();
+      SqlLimits.checkLimit(
+          "the total length of constant strings", totalStringLength, MAX_TOTAL_STRING_LENGTH);
+    }
+    return folded;
+  }
+
+  private Expr foldNode(Expr expression) {
     if (!(expression instanceof Expr.Call original)) {
       return expression;
     }

@@ -27,6 +27,7 @@ public final class Slots {
   private final PlanningContext context;
   private final Map<SlotSource, Integer> indexes = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
+  private final ConstantFolder pinningFolder = new ConstantFolder(this::pinSlot);
 
   /** A placeholder, and the value that it had when the plan was made. */
   public record Slot(SlotSource source, Constant plannedValue, boolean pinned) {
@@ -74,7 +75,7 @@ public final class Slots {
 
   /** Returns {@code expression} with its slots pinned and replaced, and its constants folded. */
   public Expr pinAndFold(Expr expression) {
-    return new ConstantFolder(this::pinSlot).fold(expression);
+    return pinningFolder.fold(expression);
   }
 
   private Constant pinSlot(int index) {

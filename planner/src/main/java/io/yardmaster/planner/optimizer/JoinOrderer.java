@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.yardmaster.planner.algebra.Algebra;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
@@ -76,11 +76,17 @@ final class JoinOrderer {
 
   private RelNode buildTree(RelDataType rowType) {
     List<Subtree> subtrees = new ArrayList<>();
-    graph.getInputs().forEach(input -> subtrees.add(createLeaf(input)));
+    PriorityQueue<Candidate> candidates = new PriorityQueue<>(Candidate.BEST_FIRST);
+    for (Subtree leaf : graph.getInputs().stream().map(this::createLeaf).toList()) {
+      addSubtree(leaf, subtrees, candidates);
+    }
     while (subtrees.size() > 1) {
-      Candidate best = findBestCandidate(subtrees);
-      subtrees.removeAll(List.of(best.left(), best.right()));
-      subtrees.add(createJoin(best));
+      Candidate best = candidates.remove();
+      List<Subtree> inputs = List.of(best.left(), best.right());
+      if (subtrees.containsAll(inputs)) {
+        subtrees.removeAll(inputs);
+        addSubtree(createJoin(best), subtrees, candidates);
+      }
     }
     Subtree root = subtrees.getFirst();
     List<RexNode> originalColumns = builder.getRexBuilder().identityProjects(rowType);
@@ -106,15 +112,13 @@ final class JoinOrderer {
     return new Subtree(node, columnOrder, input.columns(), estimate);
   }
 
-  private Candidate findBestCandidate(List<Subtree> subtrees) {
-    subtrees.sort(Comparator.comparingDouble(subtree -> -subtree.estimate().rowCount()));
-    List<Candidate> candidates = new ArrayList<>();
-    for (int left = 0; left < subtrees.size(); left++) {
-      for (int right = left + 1; right < subtrees.size(); right++) {
-        candidates.add(estimateCandidate(subtrees.get(left), subtrees.get(right)));
-      }
+  private void addSubtree(
+      Subtree added, List<Subtree> subtrees, PriorityQueue<Candidate> candidates) {
+    for (Subtree other : subtrees) {
+      boolean isLarger = added.estimate().rowCount() > other.estimate().rowCount();
+      candidates.add(isLarger ? estimateCandidate(added, other) : estimateCandidate(other, added));
     }
-    return Collections.min(candidates, Candidate.BEST_FIRST);
+    subtrees.add(added);
   }
 
   private Candidate estimateCandidate(Subtree left, Subtree right) {

@@ -34,6 +34,7 @@ final class PredicatePushDown {
 
   static RelNode pushDown(RelNode root) {
     HepPlanner planner = new HepPlanner(PROGRAM);
+    planner.setLargePlanMode(true);
     planner.setRoot(root);
     return planner.findBestExp();
   }
