@@ -79,10 +79,25 @@ final class ActiveMaster {
           transactions.commitPrecommitted(record.getCommitPrecommitted(), callback);
       case ABORT -> transactions.abort(record.getAbort(), callback);
       case COMMAND -> commands.executeCommand(record.getCommand(), callback);
+      case IMPORT_STEP -> proposeImportStep(record, callback);
       default ->
           throw new YardmasterException(
               ErrorCode.INVALID_ARGUMENT, "Only the master proposes " + record.getKindCase());
     }
+  }
+
+  /**
+   * The last step replaces the cluster id, the epoch offset and the nodes, so the term restarts.
+   */
+  private void proposeImportStep(JournalRecord record, Consumer<Outcome> callback) {
+    term.propose(
+        record.toBuilder(),
+        outcome -> {
+          callback.accept(outcome);
+          if (record.getImportStep().hasFinish() && Term.isAccepted(outcome)) {
+            term.execute(term::restart);
+          }
+        });
   }
 
   void awaitVisible(AwaitVisibleRequest request, CompletableFuture<TransactionStatus> reply) {

@@ -10,6 +10,7 @@ import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.CoordinatorHeartbeat;
+import io.yardmaster.master.client.ExportService;
 import io.yardmaster.master.client.LocalMetadataView;
 import io.yardmaster.master.client.MasterChannel;
 import io.yardmaster.master.client.MasterMethods;
@@ -69,6 +70,8 @@ public final class Master implements LeadershipListener {
     journal.addListener(master);
     journal.addListener(channel);
     LocalMetadataView metadata = new LocalMetadataView(environment.stateMachine(), journal, loop);
+    new ExportService(metadata, environment.backgroundExecutor())
+        .register(environment.peerServer());
     CoordinatorHeartbeat heartbeat =
         new CoordinatorHeartbeat(settings, channel, metadata, environment.storageClient());
     heartbeat.start();
@@ -117,7 +120,9 @@ public final class Master implements LeadershipListener {
         });
   }
 
-  /** Rebuilds the soft state after a defect, which may have left it inconsistent. */
+  /**
+   * Rebuilds the soft state after an import, or after a defect that may have left it inconsistent.
+   */
   private void restartTerm(long raftTerm) {
     endTerm();
     term = new Term(environment, raftTerm, () -> {});

@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
  * @param firstCreatedOffset the oldest period for which a partition is created
  * @param firstKeptOffset partitions before this period are dropped; empty to keep all
  */
-record DynamicPartitioning(
+public record DynamicPartitioning(
     PeriodUnit unit,
     ZoneId zone,
     String prefix,
@@ -90,7 +90,7 @@ record DynamicPartitioning(
   }
 
   /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
-  static void validate(TableDefinition table) {
+  public static void validate(TableDefinition table) {
     parse(table);
   }
 

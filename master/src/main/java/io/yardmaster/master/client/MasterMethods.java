@@ -12,7 +12,7 @@ import io.yardmaster.rpc.RpcMethod;
 
 /** The calls that the master answers. All are idempotent; any other coordinator says NOT_MASTER. */
 public final class MasterMethods {
-  /** Journals a command, or the commit or abort of a transaction. */
+  /** Journals a command, a step of an import, or the commit or abort of a transaction. */
   public static final RpcMethod<JournalRecord, OutcomeReply> PROPOSE =
       new RpcMethod<>("master.propose", JournalRecord.parser(), OutcomeReply.parser());
 

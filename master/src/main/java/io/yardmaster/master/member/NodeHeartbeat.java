@@ -25,6 +25,7 @@ final class NodeHeartbeat {
   private final Term term;
   private final long nodeId;
   private final Runnable recoveryListener;
+  private final AdoptedNodeCheck adoptionCheck;
   private final Duration interval;
   private final Duration timeout;
   private NodeStatus status;
@@ -40,7 +41,12 @@ final class NodeHeartbeat {
     lastAcceptedNanos = term.nanoTime();
     // A new master presumes that known nodes are alive, so that a failover refuses no load.
     boolean wasRegistered = !term.getImage().getNode(nodeId).getIncarnationId().isEmpty();
-    status = NodeStatus.newBuilder().setNodeId(nodeId).setAlive(wasRegistered).build();
+    adoptionCheck = new AdoptedNodeCheck(term, nodeId);
+    status =
+        NodeStatus.newBuilder()
+            .setNodeId(nodeId)
+            .setAlive(wasRegistered && !adoptionCheck.isPending())
+            .build();
   }
 
   NodeStatus getStatus() {
@@ -68,7 +74,15 @@ final class NodeHeartbeat {
   private void handleReply(Reply reply) {
     NodeInfo info = reply.getHeartbeat().getNodeInfo();
     switch (reply.getStatus()) {
-      case OK -> recordSuccess(info);
+      case OK -> {
+        if (adoptionCheck.isPending()) {
+          // It counts as dead until then, so that its recovery fetches a report.
+          failureCount = FAILURES_UNTIL_DEAD;
+          adoptionCheck.checkReplicas(() -> recordSuccess(info), this::recordFailure);
+        } else {
+          recordSuccess(info);
+        }
+      }
       case NOT_REGISTERED -> registerProcess(info);
       case STATUS_UNSPECIFIED -> recordFailure(reply.getMessage());
       default -> {

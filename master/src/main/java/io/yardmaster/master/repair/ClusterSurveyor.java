@@ -47,12 +47,14 @@ public final class ClusterSurveyor {
     long startNanos = term.nanoTime();
     LongSet leavingNodeIds =
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isLeaving).toList());
+    LongSet liveNodeIds =
+        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isAlive).toList());
     Optional<Rebalancer> rebalancer =
         Optional.of(
                 new Rebalancer(image, placer.listCandidates(true), placer.listCandidates(false)))
             .filter(_ -> repairs.acceptsMoves());
     term.computeInBackground(
-        () -> surveyImage(image, leavingNodeIds, rebalancer),
+        () -> surveyImage(image, liveNodeIds, leavingNodeIds, rebalancer),
         survey -> {
           placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
           survey
@@ -65,11 +67,14 @@ public final class ClusterSurveyor {
   }
 
   private static Survey surveyImage(
-      MetadataImage image, LongSet leavingNodeIds, Optional<Rebalancer> rebalancer) {
+      MetadataImage image,
+      LongSet liveNodeIds,
+      LongSet leavingNodeIds,
+      Optional<Rebalancer> rebalancer) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
     for (Partition partition : image.partitions().values()) {
       for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
-        if (isMisplaced(partition.layout(), bucket, leavingNodeIds)) {
+        if (isMisplaced(partition.layout(), bucket, liveNodeIds, leavingNodeIds)) {
           misplacedTablets.add(new TabletKey(partition.id(), bucket));
         }
       }
@@ -81,9 +86,13 @@ public final class ClusterSurveyor {
         rebalancer.map(planner -> planner.planMoves(replicaCounts)).orElse(List.of()));
   }
 
-  private static boolean isMisplaced(TabletLayout layout, int bucket, LongSet leavingNodeIds) {
+  private static boolean isMisplaced(
+      TabletLayout layout, int bucket, LongSet liveNodeIds, LongSet leavingNodeIds) {
     for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
-      if (!layout.isVoting(slot) || leavingNodeIds.contains(layout.getNodeId(slot))) {
+      long nodeId = layout.getNodeId(slot);
+      // A replica cannot catch up on a dead node, and an adoption can leave thousands there.
+      boolean canCatchUp = !layout.isVoting(slot) && liveNodeIds.contains(nodeId);
+      if (canCatchUp || !layout.isWritable(slot) || leavingNodeIds.contains(nodeId)) {
         return true;
       }
     }

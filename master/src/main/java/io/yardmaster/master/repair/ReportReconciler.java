@@ -62,7 +62,8 @@ public final class ReportReconciler {
     MetadataImage image = term.getImage();
     if (report.clusterId() == image.cluster().getClusterId()
         && report.epoch() == image.epoch()
-        && image.nodes().containsKey(report.nodeId())) {
+        && image.nodes().containsKey(report.nodeId())
+        && image.getNode(report.nodeId()).getUncheckedVersionsCount() == 0) {
       reportsByNode.put(report.nodeId(), () -> decodeReport(report));
       compareNextReport();
     }
@@ -165,9 +166,12 @@ public final class ReportReconciler {
     List<Long> abortedTxnIds = new ArrayList<>();
     for (long txnId : stagedTxnIds) {
       TransactionStatus status = history.getTransaction(txnId);
-      if (status.getState() == TransactionState.VISIBLE) {
+      boolean isVisible = status.getState() == TransactionState.VISIBLE;
+      // An imported transaction has no versions on record, so repair clones its rows instead.
+      if (isVisible && status.getPartitionsCount() > 0) {
         missedPublishes.add(NodeOrders.toVersions(status));
-      } else if (status.getState() == TransactionState.ABORTED
+      } else if (isVisible
+          || status.getState() == TransactionState.ABORTED
           || (status.getState() == TransactionState.UNKNOWN
               && history.image().isIdBlockClosed(txnId))) {
         abortedTxnIds.add(txnId);

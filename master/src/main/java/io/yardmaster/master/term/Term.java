@@ -38,16 +38,16 @@ public final class Term {
 
   private final MasterEnvironment environment;
   private final long raftTerm;
-  private final Runnable failureHandler;
+  private final Runnable restartHandler;
   private final JournalWriter journalWriter;
   private final Map<String, String> alerts = new TreeMap<>();
   private boolean closed;
 
-  /** {@code failureHandler} runs if a callback throws, after the term has closed. */
-  public Term(MasterEnvironment environment, long raftTerm, Runnable failureHandler) {
+  /** {@code restartHandler} runs after {@link #restart}, and if a callback throws. */
+  public Term(MasterEnvironment environment, long raftTerm, Runnable restartHandler) {
     this.environment = environment;
     this.raftTerm = raftTerm;
-    this.failureHandler = failureHandler;
+    this.restartHandler = restartHandler;
     journalWriter = new JournalWriter(environment, raftTerm, this::execute);
   }
 
@@ -180,6 +180,12 @@ public final class Term {
     return Collections.unmodifiableCollection(alerts.values());
   }
 
+  /** Closes the term, so that the master begins it again with fresh soft state. */
+  public void restart() {
+    close();
+    restartHandler.run();
+  }
+
   public void close() {
     closed = true;
   }
@@ -191,8 +197,7 @@ public final class Term {
     try {
       task.run();
     } catch (RuntimeException e) {
-      close();
-      failureHandler.run();
+      restart();
       throw e;
     }
   }

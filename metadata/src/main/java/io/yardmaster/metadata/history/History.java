@@ -1,6 +1,8 @@
 package io.yardmaster.metadata.history;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -22,6 +24,7 @@ public record History(VersionedStore store, MetadataImage image) {
   private static final byte TRANSACTION_KEY = 'T';
   private static final byte COMMAND_KEY = 'C';
   private static final byte RETIRED_REPLICA_KEY = 'R';
+  private static final byte IMAGE_CHUNK_KEY = 'I';
 
   /** Returns the state of a transaction, which is {@code UNKNOWN} before its outcome. */
   public TransactionStatus getTransaction(long txnId) {
@@ -49,10 +52,14 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   public List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
-    return store
-        .scanPrefix(createLabelKey(databaseId, prefix), limit, LabelStatus.parser())
-        .map(this::addState)
-        .toList();
+    ByteString prefixKey = createLabelKey(databaseId, prefix);
+    return scanLabels(prefixKey, prefixKey, limit);
+  }
+
+  /** Returns the next {@code limit} labels above {@code previousLabel}, in byte order. */
+  public List<LabelStatus> listLabelsAfter(long databaseId, String previousLabel, int limit) {
+    ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
+    return scanLabels(createLabelKey(databaseId, ""), startKey, limit);
   }
 
   public void putLabel(long databaseId, LoadLabel label, long txnId) {
@@ -86,6 +93,28 @@ public record History(VersionedStore store, MetadataImage image) {
     if (isAdopted(replicaId)) {
       store.put(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.getDefaultInstance());
     }
+  }
+
+  /** Stores a part of the image of an import, until its last step. */
+  public void putImageChunk(ByteString chunk) {
+    store.put(createKey(IMAGE_CHUNK_KEY, 0).concat(hashImageChunk(chunk)), BytesValue.of(chunk));
+  }
+
+  public Optional<ByteString> findImageChunk(ByteString hash) {
+    return store
+        .find(createKey(IMAGE_CHUNK_KEY, 0).concat(hash), BytesValue.parser())
+        .map(BytesValue::getValue);
+  }
+
+  public static ByteString hashImageChunk(ByteString chunk) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(chunk.asReadOnlyByteBuffer()).asBytes());
+  }
+
+  private List<LabelStatus> scanLabels(ByteString prefixKey, ByteString startKey, int limit) {
+    return store
+        .scanPrefix(prefixKey, startKey, limit, LabelStatus.parser())
+        .map(this::addState)
+        .toList();
   }
 
   private LabelStatus addState(LabelStatus label) {

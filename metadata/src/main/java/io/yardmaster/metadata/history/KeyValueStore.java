@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueStore {
   @Nullable ByteString get(ByteString key);
 
-  /** Returns the values of the first {@code limit} keys that start with {@code prefix}. */
-  List<ByteString> scanPrefix(ByteString prefix, int limit);
+  /** Returns the first {@code limit} entries from {@code startKey} on that have {@code prefix}. */
+  List<Map.Entry<ByteString, ByteString>> scanPrefix(
+      ByteString prefix, ByteString startKey, int limit);
 
   /** Stores {@code entries} atomically. */
   void putAll(Map<ByteString, ByteString> entries);

@@ -74,21 +74,24 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   @Override
-  public List<ByteString> scanPrefix(ByteString prefix, int limit) {
+  public List<Map.Entry<ByteString, ByteString>> scanPrefix(
+      ByteString prefix, ByteString startKey, int limit) {
     return runOperation(
         () -> {
-          List<ByteString> values = new ArrayList<>();
+          List<Map.Entry<ByteString, ByteString>> entries = new ArrayList<>();
           try (RocksIterator iterator = database.newIterator()) {
-            iterator.seek(prefix.toByteArray());
-            while (values.size() < limit
+            iterator.seek(startKey.toByteArray());
+            while (entries.size() < limit
                 && iterator.isValid()
                 && ByteString.copyFrom(iterator.key()).startsWith(prefix)) {
-              values.add(ByteString.copyFrom(iterator.value()));
+              entries.add(
+                  Map.entry(
+                      ByteString.copyFrom(iterator.key()), ByteString.copyFrom(iterator.value())));
               iterator.next();
             }
             iterator.status();
           }
-          return values;
+          return entries;
         });
   }
 

@@ -59,11 +59,21 @@ public final class VersionedStore {
         .map(content -> parse(content, parser));
   }
 
-  /** Scans flushed values only. */
-  <T> Stream<T> scanPrefix(ByteString prefix, int limit, Parser<T> parser) {
-    return store.scanPrefix(prefix, limit).stream()
-        .flatMap(value -> findVisibleContent(value).stream())
+  /** Scans flushed values only. It returns fewer than {@code limit} only if there are no more. */
+  <T> Stream<T> scanPrefix(ByteString prefix, ByteString startKey, int limit, Parser<T> parser) {
+    return Stream.iterate(
+            store.scanPrefix(prefix, startKey, limit),
+            page -> !page.isEmpty(),
+            page -> store.scanPrefix(prefix, getSuccessor(page.getLast().getKey()), limit))
+        .flatMap(List::stream)
+        .flatMap(entry -> findVisibleContent(entry.getValue()).stream())
+        .limit(limit)
         .map(content -> parse(content, parser));
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  static ByteString getSuccessor(ByteString key) {
+    return key.concat(ByteString.copyFrom(new byte[1]));
   }
 
   private Optional<ByteString> findVisibleContent(@Nullable ByteString value) {

@@ -101,6 +101,8 @@ public final class JournalReplay {
       case REPLICAS_CREATED -> new PartitionReplay(draft).markCreated(record.getReplicasCreated());
       case REPLICA_CHANGE -> new ReplicaReplay(draft, record.getReplicaChange()).applyChange();
       case PURGE -> new RecycleReplay(draft).purgeExpired(record.getPurge());
+      case IMPORT_STEP -> new ImportReplay(draft).applyStep(record.getImportStep());
+      case NODE_CHECKED -> new NodeReplay(draft).markChecked(record.getNodeChecked());
       case COMMAND -> outcome = applyCommand(draft, record.getCommand());
       case KIND_NOT_SET -> throw createUnknownKindError();
     }
@@ -113,6 +115,7 @@ public final class JournalReplay {
     }
     long firstNewId = draft.cluster.getNextId();
     Command command = record.getCommand();
+    new ImportReplay(draft).checkCommand(command);
     CatalogReplay catalog = new CatalogReplay(draft);
     PartitionReplay partitions = new PartitionReplay(draft);
     RecycleReplay recycleBin = new RecycleReplay(draft);

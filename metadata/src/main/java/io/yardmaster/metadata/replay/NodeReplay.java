@@ -6,13 +6,17 @@ import com.google.common.net.HostAndPort;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.NodeChecked;
 import io.yardmaster.metadata.proto.RegisterNode;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Adds, registers (S3) and drops storage nodes. */
 record NodeReplay(Draft draft) {
@@ -52,7 +56,7 @@ record NodeReplay(Draft draft) {
     }
     if (!node.getStoreId().isEmpty() && !node.getStoreId().equals(record.getStoreId())) {
       // The disk was replaced. Repair creates the replicas again and clones their history.
-      demoteReplicasOn(node.getId());
+      changeReplicasOn(node.getId(), replica -> replica.withState(ReplicaState.CATCHING_UP));
     }
     draft.putNode(
         node.toBuilder()
@@ -61,6 +65,20 @@ record NodeReplay(Draft draft) {
             .setRegistrationIndex(draft.journalIndex)
             .build());
     draft.cluster = draft.cluster.toBuilder().setLastRegistrationIndex(draft.journalIndex).build();
+  }
+
+  void markChecked(NodeChecked record) {
+    StorageNode node = draft.toImage().getNode(record.getNodeId());
+    Set<Long> divergedIds = Set.copyOf(record.getDivergedReplicaIdsList());
+    if (!divergedIds.isEmpty()) {
+      changeReplicasOn(
+          node.getId(),
+          replica ->
+              divergedIds.contains(replica.id())
+                  ? replica.withState(ReplicaState.QUARANTINED)
+                  : replica);
+    }
+    draft.putNode(node.toBuilder().clearUncheckedVersions().build());
   }
 
   void decommissionNodes(Command.DecommissionNodes command) {
@@ -94,27 +112,24 @@ record NodeReplay(Draft draft) {
     }
   }
 
-  private void demoteReplicasOn(long nodeId) {
+  private void changeReplicasOn(long nodeId, UnaryOperator<Replica> change) {
     for (Partition partition : draft.partitions.values()) {
       if (partition.layout().hasReplicaOn(nodeId)) {
         draft.putPartition(
             partition.withLayout(
                 partition
                     .layout()
-                    .mapTablets(draft.journalIndex, tablet -> demoteReplicaOn(tablet, nodeId))));
+                    .mapTablets(
+                        draft.journalIndex, tablet -> changeReplicaOn(tablet, nodeId, change))));
       }
     }
   }
 
-  private static Tablet demoteReplicaOn(Tablet tablet, long nodeId) {
+  private static Tablet changeReplicaOn(Tablet tablet, long nodeId, UnaryOperator<Replica> change) {
     return new Tablet(
         tablet.id(),
         tablet.replicas().stream()
-            .map(
-                replica ->
-                    replica.nodeId() == nodeId
-                        ? replica.withState(ReplicaState.CATCHING_UP)
-                        : replica)
+            .map(replica -> replica.nodeId() == nodeId ? change.apply(replica) : replica)
             .toList());
   }
 

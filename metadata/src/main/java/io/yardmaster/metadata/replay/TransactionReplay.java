@@ -80,11 +80,13 @@ record TransactionReplay(Draft draft) {
 
   Outcome abort(Abort abort) {
     TransactionStatus status = draft.history.getTransaction(abort.getTxnId());
-    boolean canStillCommit =
+    // An operator may abort a transaction that the coordinator before an adoption left staged.
+    boolean precedesJournal = abort.getTxnId() < draft.cluster.getFirstTxnId();
+    boolean isUndecided =
         status.getState() == TransactionState.PRECOMMITTED
             || (status.getState() == TransactionState.UNKNOWN
-                && draft.toImage().isIdBlockOpen(abort.getTxnId()));
-    if (canStillCommit) {
+                && (precedesJournal || draft.toImage().isIdBlockOpen(abort.getTxnId())));
+    if (isUndecided) {
       status = markAborted(status, new Refusal(AbortCause.REQUESTED, abort.getReason()));
     }
     return toOutcome(status, List.of());

@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.snapshot;
 
+import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Accounts;
@@ -19,6 +20,9 @@ import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.metadata.replay.JournalReplay;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +49,25 @@ public final class ImageDecoder {
     partitions = base.partitions();
     transactions = base.unfinishedTransactions();
     idBlocks = base.idBlocks();
+  }
+
+  /** Adds the contents of an image file to {@code base}, or throws {@code CORRUPT_DATA}. */
+  public static MetadataImage parseImage(MetadataImage base, ByteString imageFile) {
+    ImageDecoder decoder = new ImageDecoder(base);
+    try {
+      decoder.readEntries(imageFile.newInput());
+    } catch (IOException | UncheckedIOException e) {
+      throw new YardmasterException(
+          ErrorCode.CORRUPT_DATA, "Cannot parse the image: " + e.getMessage(), e);
+    }
+    return decoder.toImage();
+  }
+
+  void readEntries(InputStream imageFile) throws IOException {
+    ImageEntry entry;
+    while ((entry = ImageEntry.parseDelimitedFrom(imageFile)) != null) {
+      addEntry(entry);
+    }
   }
 
   public void addEntry(ImageEntry entry) {

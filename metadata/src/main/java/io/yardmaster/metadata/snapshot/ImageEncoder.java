@@ -1,6 +1,7 @@
 package io.yardmaster.metadata.snapshot;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
@@ -10,6 +11,10 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -18,6 +23,25 @@ import java.util.stream.Stream;
 /** Turns an image into entries, one table at a time so that the copy stays small. */
 public final class ImageEncoder {
   private ImageEncoder() {}
+
+  /** Writes an image file: each entry after its length. */
+  public static void writeImage(MetadataImage image, OutputStream output) throws IOException {
+    Iterator<ImageEntry> entries = encodeImage(image).iterator();
+    while (entries.hasNext()) {
+      entries.next().writeDelimitedTo(output);
+    }
+  }
+
+  /** Returns the contents of an image file. */
+  public static ByteString serializeImage(MetadataImage image) {
+    ByteString.Output output = ByteString.newOutput();
+    try {
+      writeImage(image, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteString();
+  }
 
   /** Returns the entries lazily, parents before children. */
   public static Stream<ImageEntry> encodeImage(MetadataImage image) {

@@ -2,7 +2,6 @@ package io.yardmaster.metadata.snapshot;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.KeyValueStore;
-import io.yardmaster.metadata.proto.ImageEntry;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
 
 /** A snapshot directory: the image in one file, and a checkpoint of the history store. */
 public final class SnapshotFiles {
@@ -24,10 +22,7 @@ public final class SnapshotFiles {
       throws IOException {
     try (OutputStream output =
         new BufferedOutputStream(Files.newOutputStream(directory.resolve(IMAGE_FILE)))) {
-      Iterator<ImageEntry> entries = ImageEncoder.encodeImage(image).iterator();
-      while (entries.hasNext()) {
-        entries.next().writeDelimitedTo(output);
-      }
+      ImageEncoder.writeImage(image, output);
     }
     store.saveCheckpoint(directory.resolve(HISTORY_DIRECTORY));
   }
@@ -37,10 +32,7 @@ public final class SnapshotFiles {
     ImageDecoder decoder = new ImageDecoder(MetadataImage.EMPTY);
     try (InputStream input =
         new BufferedInputStream(Files.newInputStream(directory.resolve(IMAGE_FILE)))) {
-      ImageEntry entry;
-      while ((entry = ImageEntry.parseDelimitedFrom(input)) != null) {
-        decoder.addEntry(entry);
-      }
+      decoder.readEntries(input);
     }
     store.restoreCheckpoint(directory.resolve(HISTORY_DIRECTORY));
     return decoder.toImage();

@@ -1,0 +1,123 @@
+package io.yardmaster.master.client;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.proto.BeginExportReply;
+import io.yardmaster.master.proto.BeginExportRequest;
+import io.yardmaster.master.proto.ExportImageReply;
+import io.yardmaster.master.proto.ExportImageRequest;
+import io.yardmaster.master.proto.ExportLabelsReply;
+import io.yardmaster.master.proto.ExportLabelsRequest;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the image and the labels at one journal index, in pages. Every coordinator answers, so an
+ * export costs the master nothing and works without one. Callers are on the peer port, and so have
+ * proved the cluster secret. Only the latest export stays pinned. Thread-safe.
+ */
+public final class ExportService {
+  public static final RpcMethod<BeginExportRequest, BeginExportReply> BEGIN =
+      new RpcMethod<>(
+          "export.begin", BeginExportRequest.parser(), BeginExportReply.parser(), PeerLane.BULK);
+  public static final RpcMethod<ExportImageRequest, ExportImageReply> READ_IMAGE =
+      new RpcMethod<>(
+          "export.read_image",
+          ExportImageRequest.parser(),
+          ExportImageReply.parser(),
+          PeerLane.BULK);
+  public static final RpcMethod<ExportLabelsRequest, ExportLabelsReply> READ_LABELS =
+      new RpcMethod<>(
+          "export.read_labels",
+          ExportLabelsRequest.parser(),
+          ExportLabelsReply.parser(),
+          PeerLane.BULK);
+
+  private static final int IMAGE_BYTES_PER_REPLY = 4 << 20;
+  private static final int LABELS_PER_REPLY = 10_000;
+
+  private record Export(MetadataImage image, ByteString imageFile) {}
+
+  private final LocalMetadataView metadata;
+  private final Executor executor;
+  private volatile @Nullable Export latestExport;
+
+  public ExportService(LocalMetadataView metadata, Executor executor) {
+    this.metadata = metadata;
+    this.executor = executor;
+  }
+
+  public void register(PeerServer server) {
+    server.register(BEGIN, this::beginExport);
+    server.register(
+        READ_IMAGE, request -> CompletableFuture.supplyAsync(() -> readImage(request), executor));
+    server.register(
+        READ_LABELS, request -> CompletableFuture.supplyAsync(() -> readLabels(request), executor));
+  }
+
+  private CompletableFuture<BeginExportReply> beginExport(BeginExportRequest request) {
+    CompletableFuture<MetadataImage> image =
+        request.getAllowStale()
+            ? CompletableFuture.completedFuture(metadata.getImage())
+            : metadata.awaitReadBarrier();
+    return image.thenApplyAsync(this::pinImage, executor);
+  }
+
+  private BeginExportReply pinImage(MetadataImage image) {
+    ByteString imageFile = ImageEncoder.serializeImage(image);
+    latestExport = new Export(image, imageFile);
+    return BeginExportReply.newBuilder()
+        .setJournalIndex(image.journalIndex())
+        .setImageBytes(imageFile.size())
+        .build();
+  }
+
+  private ExportImageReply readImage(ExportImageRequest request) {
+    ByteString remainder =
+        getExport(request.getJournalIndex()).imageFile().substring(request.getOffset());
+    return ExportImageReply.newBuilder()
+        .setChunk(remainder.substring(0, Math.min(remainder.size(), IMAGE_BYTES_PER_REPLY)))
+        .build();
+  }
+
+  private ExportLabelsReply readLabels(ExportLabelsRequest request) {
+    History history =
+        metadata.stateMachine().getHistory(getExport(request.getJournalIndex()).image());
+    ExportLabelsReply.Builder reply = ExportLabelsReply.newBuilder();
+    for (LabelStatus label :
+        history.listLabelsAfter(
+            request.getDatabaseId(), request.getPreviousLabel(), LABELS_PER_REPLY)) {
+      reply.setLastLabel(label.getLabel());
+      if (label.getState() != TransactionState.ABORTED) {
+        reply
+            .addLabelsBuilder()
+            .setDatabaseId(request.getDatabaseId())
+            .setLabel(label.getLabel())
+            .setTxnId(label.getTxnId())
+            .setTableId(history.getTransaction(label.getTxnId()).getTableId());
+      }
+    }
+    return reply.build();
+  }
+
+  private Export getExport(long journalIndex) {
+    Export export = latestExport;
+    if (export == null || export.image().journalIndex() != journalIndex) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "The export at journalIndex=%d was ended by another export or by a restart"
+              .formatted(journalIndex));
+    }
+    return export;
+  }
+}

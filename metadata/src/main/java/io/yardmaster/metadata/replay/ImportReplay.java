@@ -1,0 +1,126 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.Draft.require;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.ImportStep;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.snapshot.ImageDecoder;
+import java.util.HexFormat;
+
+/**
+ * Imports the metadata of an adopted storage tier. Labels and image chunks accumulate in the
+ * history store, where nothing refers to them; the last step then installs the whole image at once.
+ * So no client sees a part of the catalog, and an interrupted import can be repeated.
+ */
+record ImportReplay(Draft draft) {
+  void applyStep(ImportStep step) {
+    require(
+        !step.getManifestDigest().isEmpty(),
+        ErrorCode.INVALID_ARGUMENT,
+        "The import step has no manifest_digest");
+    if (draft.cluster.getManifestDigest().isEmpty()) {
+      beginImport(step.getManifestDigest());
+    }
+    require(
+        draft.cluster.getManifestDigest().equals(step.getManifestDigest()),
+        ErrorCode.CONFLICT,
+        "The journal holds an import of another manifest; adopt into newly bootstrapped coordinators");
+    if (!draft.cluster.getImporting()) {
+      return;
+    }
+    switch (step.getKindCase()) {
+      case LABELS ->
+          draft.writeHistory(
+              history ->
+                  step.getLabels().getLabelsList().forEach(label -> putLabel(history, label)));
+      case IMAGE_CHUNK ->
+          draft.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
+      case FINISH -> finishImport(step.getFinish());
+      case KIND_NOT_SET ->
+          throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The import step has no kind");
+    }
+  }
+
+  /** Refuses the commands that allocate object ids, which could collide with imported ones. */
+  void checkCommand(Command command) {
+    require(
+        !draft.cluster.getImporting() || !(command.hasCreateDatabase() || command.hasAddNodes()),
+        ErrorCode.CONFLICT,
+        "An adoption is unfinished; complete it with `yardmaster adopt run`");
+  }
+
+  private void beginImport(ByteString manifestDigest) {
+    require(
+        draft.cluster.getNextId() == draft.cluster.getFirstId(),
+        ErrorCode.CONFLICT,
+        "The journal has had backends or databases; adopt into newly bootstrapped coordinators");
+    draft.cluster =
+        draft.cluster.toBuilder().setManifestDigest(manifestDigest).setImporting(true).build();
+  }
+
+  /** The image overrides this decision for as long as it lists the transaction as unfinished. */
+  private void putLabel(History history, ExportedLabel label) {
+    history.putLabel(
+        label.getDatabaseId(),
+        LoadLabel.newBuilder().setLabel(label.getLabel()).build(),
+        label.getTxnId());
+    history.putDecision(
+        TransactionStatus.newBuilder()
+            .setTxnId(label.getTxnId())
+            .setState(TransactionState.COMMITTED)
+            .setDatabaseId(label.getDatabaseId())
+            .setTableId(label.getTableId())
+            .setFirstLabel(label.getLabel())
+            .setTimeMillis(draft.timeMillis)
+            .build());
+  }
+
+  private void finishImport(ImportStep.Finish finish) {
+    ByteString imageFile =
+        ByteString.copyFrom(finish.getChunkHashesList().stream().map(this::getChunk).toList());
+    MetadataImage image = ImageDecoder.parseImage(draft.toImage(), imageFile);
+    // The epoch stays below the fence until the master has begun its term again.
+    draft.cluster =
+        image.cluster().toBuilder()
+            .setEpoch(draft.cluster.getEpoch())
+            .setMasterAddress(draft.cluster.getMasterAddress())
+            .setManifestDigest(draft.cluster.getManifestDigest())
+            .setImporting(false)
+            .build();
+    draft.nodes = image.nodes();
+    draft.catalog = image.catalog();
+    draft.accounts = image.accounts();
+    draft.partitions = image.partitions();
+    draft.transactions = image.unfinishedTransactions();
+    // The open blocks lie among the txn_ids of the previous coordinator.
+    draft.idBlocks = MetadataImage.EMPTY.idBlocks();
+    draft.writeHistory(
+        history ->
+            image.unfinishedTransactions().values().stream()
+                .map(UnfinishedTransaction::getStatus)
+                .filter(status -> status.getState() == TransactionState.COMMITTED)
+                .forEach(history::putDecision));
+  }
+
+  private ByteString getChunk(ByteString hash) {
+    return draft
+        .history
+        .findImageChunk(hash)
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.OBJECT_NOT_FOUND,
+                    "The image chunk with hash=%s was not imported"
+                        .formatted(HexFormat.of().formatHex(hash.toByteArray()))));
+  }
+}

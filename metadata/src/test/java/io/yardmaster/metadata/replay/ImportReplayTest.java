@@ -1,0 +1,147 @@
+package io.yardmaster.metadata.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.ImportStep;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Imports the image of the base class's cluster into a second, empty journal. */
+class ImportReplayTest extends ReplayTestBase {
+  private MetadataImage exportedImage;
+  private List<ByteString> chunks;
+  private long committedTxnId;
+
+  @BeforeEach
+  void switchToEmptyJournal() throws IOException {
+    committedTxnId = commit(newCommit("committed", 1, 2, 3)).getTxnId();
+    exportedImage = image;
+    ByteString imageFile = ImageEncoder.serializeImage(image);
+    chunks = List.of(imageFile.substring(0, 100), imageFile.substring(100));
+    store.close();
+    store = new RocksDbStore(directory.resolve("history"));
+    image = MetadataImage.EMPTY;
+    entries.clear();
+  }
+
+  @Test
+  void installsTheImageOnlyAtTheLastStep() {
+    importChunks();
+    assertThat(image.nodes()).isEmpty();
+
+    assertThat(finishImport().getErrorCode()).isEmpty();
+
+    assertThat(image.catalog()).isEqualTo(exportedImage.catalog());
+    assertThat(image.partitions()).isEqualTo(exportedImage.partitions());
+    assertThat(image.idBlocks()).isEmpty();
+  }
+
+  @Test
+  void refusesTheLastStepWhileAChunkIsMissing() {
+    applyStep("manifest", ImportStep.newBuilder().setImageChunk(chunks.getFirst()));
+
+    assertThat(finishImport().getErrorCode()).isEqualTo("OBJECT_NOT_FOUND");
+    assertThat(image.nodes()).isEmpty();
+  }
+
+  @Test
+  void givesImportedLabelsTheStateOfTheirTransactions() {
+    importLabel("old", 77);
+    importLabel("committed", committedTxnId);
+    importChunks();
+    finishImport();
+
+    assertThat(getHistory(image).listLabels(databaseId, "", 10))
+        .extracting(LabelStatus::getState)
+        .containsExactly(TransactionState.COMMITTED, TransactionState.VISIBLE);
+  }
+
+  @Test
+  void ignoresStepsThatAreRepeatedAfterTheImport() {
+    importChunks();
+    finishImport();
+    createDatabase();
+    Catalog expectedCatalog = image.catalog();
+
+    importLabel("late", 77);
+    assertThat(finishImport().getErrorCode()).isEmpty();
+
+    assertThat(image.catalog()).isEqualTo(expectedCatalog).isNotEqualTo(exportedImage.catalog());
+    assertThat(getHistory(image).findLabel(databaseId, "late")).isEmpty();
+  }
+
+  @Test
+  void refusesOtherManifestsAndNewObjectsDuringAnImport() {
+    importChunks();
+
+    assertThat(
+            applyStep("other", ImportStep.newBuilder().setImageChunk(chunks.getFirst()))
+                .getErrorCode())
+        .isEqualTo("CONFLICT");
+    assertThat(createDatabase().getErrorCode()).isEqualTo("CONFLICT");
+  }
+
+  @Test
+  void refusesAJournalThatHasObjects() {
+    createDatabase();
+
+    assertThat(importLabel("old", 77).getErrorCode()).isEqualTo("CONFLICT");
+  }
+
+  @Test
+  void pagesPastLabelsThatAreNewerThanThePinnedImage() {
+    importLabel("a", 71);
+    importLabel("z", 72);
+    History pinnedHistory = getHistory(image);
+    importLabel("b", 73);
+    importLabel("c", 74);
+
+    assertThat(pinnedHistory.listLabelsAfter(databaseId, "a", 1))
+        .extracting(LabelStatus::getLabel)
+        .containsExactly("z");
+  }
+
+  private Outcome createDatabase() {
+    return execute(
+        Command.newBuilder().setCreateDatabase(Command.CreateDatabase.newBuilder().setName("new")));
+  }
+
+  private Outcome importLabel(String label, long txnId) {
+    ImportStep.Builder step = ImportStep.newBuilder();
+    step.getLabelsBuilder()
+        .addLabelsBuilder()
+        .setDatabaseId(databaseId)
+        .setLabel(label)
+        .setTxnId(txnId);
+    return applyStep("manifest", step);
+  }
+
+  private void importChunks() {
+    chunks.forEach(chunk -> applyStep("manifest", ImportStep.newBuilder().setImageChunk(chunk)));
+  }
+
+  private Outcome finishImport() {
+    ImportStep.Builder step = ImportStep.newBuilder();
+    chunks.forEach(chunk -> step.getFinishBuilder().addChunkHashes(History.hashImageChunk(chunk)));
+    return applyStep("manifest", step);
+  }
+
+  private Outcome applyStep(String digest, ImportStep.Builder step) {
+    return apply(
+        JournalRecord.newBuilder()
+            .setImportStep(step.setManifestDigest(ByteString.copyFromUtf8(digest))));
+  }
+}
