@@ -95,8 +95,10 @@ public final class ExportService {
         metadata.stateMachine().getHistory(getExport(request.getJournalIndex()).image());
     ExportLabelsReply.Builder reply = ExportLabelsReply.newBuilder();
     for (LabelStatus label :
-        history.listLabelsAfter(
-            request.getDatabaseId(), request.getPreviousLabel(), LABELS_PER_REPLY)) {
+        history
+            .streamLabelsAfter(request.getDatabaseId(), request.getPreviousLabel())
+            .limit(LABELS_PER_REPLY)
+            .toList()) {
       reply.setLastLabel(label.getLabel());
       if (label.getState() != TransactionState.ABORTED) {
         reply

@@ -9,10 +9,10 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The {@link MetadataView} of a journal member. */
 public record LocalMetadataView(
@@ -53,8 +53,8 @@ public record LocalMetadataView(
   }
 
   @Override
-  public List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
-    return getHistory().listLabels(databaseId, prefix, limit);
+  public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
+    return getHistory().streamLabels(databaseId, prefix);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * This coordinator's copy of the metadata. Thread-safe. Futures may complete on the journal's
@@ -33,7 +34,12 @@ public interface MetadataView {
   Optional<LabelStatus> findLabel(long databaseId, String label);
 
   /** Returns up to {@code limit} labels that start with {@code prefix}, in byte order. */
-  List<LabelStatus> listLabels(long databaseId, String prefix, int limit);
+  default List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
+    return streamLabels(databaseId, prefix).limit(limit).toList();
+  }
+
+  /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
+  Stream<LabelStatus> streamLabels(long databaseId, String prefix);
 
   /** Returns the local state of a transaction, which is {@code UNKNOWN} before its outcome. */
   TransactionStatus getTransaction(long txnId);

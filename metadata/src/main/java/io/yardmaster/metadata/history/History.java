@@ -12,8 +12,8 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Labels and outcomes, kept forever (S7), as of one image. The store has each transaction's
@@ -51,15 +51,16 @@ public record History(VersionedStore store, MetadataImage image) {
     return store.find(createLabelKey(databaseId, label), LabelStatus.parser()).map(this::addState);
   }
 
-  public List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
+  /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
+  public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
     ByteString prefixKey = createLabelKey(databaseId, prefix);
-    return scanLabels(prefixKey, prefixKey, limit);
+    return scanLabels(prefixKey, prefixKey);
   }
 
-  /** Returns the next {@code limit} labels above {@code previousLabel}, in byte order. */
-  public List<LabelStatus> listLabelsAfter(long databaseId, String previousLabel, int limit) {
+  /** Returns the labels above {@code previousLabel}, lazily and in byte order. */
+  public Stream<LabelStatus> streamLabelsAfter(long databaseId, String previousLabel) {
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
-    return scanLabels(createLabelKey(databaseId, ""), startKey, limit);
+    return scanLabels(createLabelKey(databaseId, ""), startKey);
   }
 
   public void putLabel(long databaseId, LoadLabel label, long txnId) {
@@ -110,11 +111,8 @@ public record History(VersionedStore store, MetadataImage image) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(chunk.asReadOnlyByteBuffer()).asBytes());
   }
 
-  private List<LabelStatus> scanLabels(ByteString prefixKey, ByteString startKey, int limit) {
-    return store
-        .scanPrefix(prefixKey, startKey, limit, LabelStatus.parser())
-        .map(this::addState)
-        .toList();
+  private Stream<LabelStatus> scanLabels(ByteString prefixKey, ByteString startKey) {
+    return store.scanPrefix(prefixKey, startKey, LabelStatus.parser()).map(this::addState);
   }
 
   private LabelStatus addState(LabelStatus label) {

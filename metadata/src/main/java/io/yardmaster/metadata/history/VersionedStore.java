@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * without pausing replay.
  */
 public final class VersionedStore {
+  private static final int ENTRIES_PER_PAGE = 1_000;
+
   private final KeyValueStore store;
   private final long journalIndex;
   private final Map<ByteString, ByteString> bufferedWrites = new HashMap<>();
@@ -59,15 +61,15 @@ public final class VersionedStore {
         .map(content -> parse(content, parser));
   }
 
-  /** Scans flushed values only. It returns fewer than {@code limit} only if there are no more. */
-  <T> Stream<T> scanPrefix(ByteString prefix, ByteString startKey, int limit, Parser<T> parser) {
+  /** Scans flushed values only, lazily and in pages. */
+  <T> Stream<T> scanPrefix(ByteString prefix, ByteString startKey, Parser<T> parser) {
     return Stream.iterate(
-            store.scanPrefix(prefix, startKey, limit),
+            store.scanPrefix(prefix, startKey, ENTRIES_PER_PAGE),
             page -> !page.isEmpty(),
-            page -> store.scanPrefix(prefix, getSuccessor(page.getLast().getKey()), limit))
+            page ->
+                store.scanPrefix(prefix, getSuccessor(page.getLast().getKey()), ENTRIES_PER_PAGE))
         .flatMap(List::stream)
         .flatMap(entry -> findVisibleContent(entry.getValue()).stream())
-        .limit(limit)
         .map(content -> parse(content, parser));
   }
 

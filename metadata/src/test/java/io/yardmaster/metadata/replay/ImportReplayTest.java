@@ -16,6 +16,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +65,7 @@ class ImportReplayTest extends ReplayTestBase {
     importChunks();
     finishImport();
 
-    assertThat(getHistory(image).listLabels(databaseId, "", 10))
+    assertThat(getHistory(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.COMMITTED, TransactionState.VISIBLE);
   }
@@ -106,10 +107,9 @@ class ImportReplayTest extends ReplayTestBase {
     importLabel("a", 71);
     importLabel("z", 72);
     History pinnedHistory = getHistory(image);
-    importLabel("b", 73);
-    importLabel("c", 74);
+    IntStream.range(100, 2_600).forEach(txnId -> importLabel("b" + txnId, txnId));
 
-    assertThat(pinnedHistory.listLabelsAfter(databaseId, "a", 1))
+    assertThat(pinnedHistory.streamLabelsAfter(databaseId, "a"))
         .extracting(LabelStatus::getLabel)
         .containsExactly("z");
   }

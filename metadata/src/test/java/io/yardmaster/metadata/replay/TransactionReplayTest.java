@@ -99,7 +99,7 @@ class TransactionReplayTest extends ReplayTestBase {
     assertThat(getHistory(afterCommit).findLabel(databaseId, "a"))
         .map(LabelStatus::getState)
         .contains(TransactionState.COMMITTED);
-    assertThat(getHistory(image).listLabels(databaseId, "", 10))
+    assertThat(getHistory(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.VISIBLE);
   }
