@@ -26,6 +26,7 @@
     <module>cli</module>
     <module>testing</module>
     <module>benchmark</module>
+    <module>adoption</module>
     <module>simulator</module>
     <module>distribution</module>
     <module>acceptance</module>
@@ -264,6 +265,11 @@
       <dependency>
         <groupId>io.yardmaster</groupId>
         <artifactId>benchmark</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
+        <artifactId>adoption</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

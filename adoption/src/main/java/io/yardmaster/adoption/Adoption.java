@@ -1,0 +1,99 @@
+package io.yardmaster.adoption;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.adoption.check.AdoptionPlan;
+import io.yardmaster.adoption.manifest.ManifestReader;
+import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.ExportedLabels;
+import io.yardmaster.metadata.proto.ImportStep;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.stream.Collectors;
+
+/** Carries out an {@link AdoptionPlan}. Every step can be repeated. */
+public record Adoption(
+    ClusterConnection cluster, StorageTier tier, AdoptionPlan plan, Path manifestFile) {
+  private static final int IMAGE_BYTES_PER_RECORD = 512 << 10;
+  private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Completes the half-published transactions of a plan that was made for recovery. */
+  public void completeVersions() {
+    new VersionCompleter(tier, plan).sendOrders();
+  }
+
+  /** Imports the labels first, so that no load is accepted before its label can be looked up. */
+  public void importMetadata() throws IOException {
+    importLabels();
+    tier.progress().printStep("Importing the catalog");
+    ByteString imageFile = ImageEncoder.serializeImage(plan.image());
+    ImportStep.Finish.Builder finish = ImportStep.Finish.newBuilder();
+    for (int offset = 0; offset < imageFile.size(); offset += IMAGE_BYTES_PER_RECORD) {
+      ByteString chunk =
+          imageFile.substring(offset, Math.min(imageFile.size(), offset + IMAGE_BYTES_PER_RECORD));
+      proposeStep(ImportStep.newBuilder().setImageChunk(chunk));
+      finish.addChunkHashes(History.hashImageChunk(chunk));
+    }
+    proposeStep(ImportStep.newBuilder().setFinish(finish));
+  }
+
+  /** Returns how many of the committed transactions are still not visible at the timeout. */
+  public int awaitCommittedTransactions() {
+    Queue<Long> txnIds =
+        plan.image().unfinishedTransactions().values().stream()
+            .map(UnfinishedTransaction::getStatus)
+            .filter(status -> status.getState() == TransactionState.COMMITTED)
+            .map(TransactionStatus::getTxnId)
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    tier.progress().printStep("Waiting for the master to publish %d transactions", txnIds.size());
+    Polling.waitUntil(
+        PUBLISH_TIMEOUT,
+        () -> {
+          while (!txnIds.isEmpty() && cluster.awaitVisible(txnIds.element(), POLL_TIMEOUT)) {
+            txnIds.remove();
+          }
+          tier.progress().printUpdate("  %d remain", txnIds.size());
+          return txnIds.isEmpty();
+        });
+    return txnIds.size();
+  }
+
+  private void importLabels() throws IOException {
+    tier.progress().printStep("Importing %,d labels", plan.labelCount());
+    try (ManifestReader reader = new ManifestReader(manifestFile)) {
+      reader.skipImage(plan.image());
+      reader.readLabels(
+          (labels, readCount) -> {
+            proposeStep(
+                ImportStep.newBuilder()
+                    .setLabels(
+                        ExportedLabels.newBuilder()
+                            .addAllLabels(plan.target().removeLostLabels(labels))));
+            tier.progress().printUpdate("  %,d of %,d labels", readCount, plan.labelCount());
+          });
+      if (!reader.readDigest().equals(plan.manifestDigest())) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "%s changed during the import; adopt it into newly bootstrapped coordinators"
+                .formatted(manifestFile));
+      }
+    }
+  }
+
+  private void proposeStep(ImportStep.Builder step) {
+    cluster.proposeRecord(
+        JournalRecord.newBuilder().setImportStep(step.setManifestDigest(plan.manifestDigest())));
+  }
+}

@@ -1,0 +1,43 @@
+package io.yardmaster.adoption;
+
+import io.yardmaster.adoption.manifest.ManifestWriter;
+import io.yardmaster.adoption.tier.Progress;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.proto.ExportLabelsReply;
+import io.yardmaster.metadata.MetadataImage;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Writes the metadata of a running cluster, at one journal index, as a manifest. */
+public record Exporter(ClusterConnection cluster, Progress progress) {
+  /** With {@code allowStale} it needs no master, and may miss the journal's last entries. */
+  public void exportManifest(Path file, boolean allowStale) throws IOException {
+    try (ManifestWriter writer = new ManifestWriter(file)) {
+      progress.printStep("Exporting the catalog");
+      MetadataImage image = cluster.fetchImage(allowStale);
+      if (image.nodes().isEmpty()) {
+        // A scheduled backup must not replace a good manifest after the journal was lost.
+        throw new YardmasterException(
+            ErrorCode.OBJECT_NOT_FOUND,
+            "The journal has no storage nodes, so there is nothing to export");
+      }
+      writer.writeImage(image);
+      progress.printStep("Exporting the labels");
+      long labelCount = 0;
+      for (long databaseId : image.catalog().databases().keySet()) {
+        ExportLabelsReply page = ExportLabelsReply.getDefaultInstance();
+        do {
+          page = cluster.fetchLabels(image, databaseId, page.getLastLabel());
+          writer.writeLabels(page.getLabelsList());
+          labelCount += page.getLabelsCount();
+          progress.printUpdate("  %,d labels", labelCount);
+        } while (!page.getLastLabel().isEmpty());
+      }
+      writer.commitFile();
+      progress.printStep(
+          "Wrote %,d partitions and %,d labels at journal index %d to %s",
+          image.partitions().size(), labelCount, image.journalIndex(), file);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.yardmaster.adoption.check;
+
+import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.RowsetInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A partition of a manifest, joined with what the nodes hold of it.
+ *
+ * @param usableReplicas by bucket: those that are placed, and neither corrupt nor quarantined
+ * @param unplacedReplicas those that the partition's layout lacks
+ */
+public record ObservedPartition(
+    Table table,
+    Partition partition,
+    List<List<StoredReplica>> usableReplicas,
+    List<StoredReplica> unplacedReplicas,
+    int storedReplicaCount) {
+
+  static ObservedPartition joinReplicas(
+      Table table, Partition partition, List<StoredReplica> replicas) {
+    TabletLayout layout = partition.layout();
+    Map<Long, Integer> bucketsByTablet = new HashMap<>();
+    List<List<StoredReplica>> usableReplicas = new ArrayList<>();
+    for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      bucketsByTablet.put(layout.getTabletId(bucket), bucket);
+      usableReplicas.add(new ArrayList<>(layout.getReplicationFactor()));
+    }
+    List<StoredReplica> unplacedReplicas = new ArrayList<>();
+    for (StoredReplica replica : replicas) {
+      int bucket = bucketsByTablet.getOrDefault(replica.info().getTabletId(), -1);
+      int slot = bucket < 0 ? -1 : layout.findSlot(bucket, replica.node().id());
+      if (slot < 0 || layout.getReplicaId(slot) != replica.info().getReplicaId()) {
+        unplacedReplicas.add(replica);
+      } else if (layout.isWritable(slot) && !replica.info().getCorrupt()) {
+        usableReplicas.get(bucket).add(replica);
+      }
+    }
+    return new ObservedPartition(
+        table, partition, usableReplicas, unplacedReplicas, replicas.size());
+  }
+
+  public Stream<StoredReplica> streamUsableReplicas() {
+    return usableReplicas.stream().flatMap(List::stream);
+  }
+
+  IntStream streamBuckets() {
+    return IntStream.range(0, usableReplicas.size());
+  }
+
+  /** Returns the live rowsets that end above {@code version}, of the replicas that list theirs. */
+  Stream<RowsetInfo> streamRowsetsAbove(long version) {
+    return streamUsableReplicas()
+        .flatMap(replica -> replica.info().getRowsetsList().stream())
+        .filter(rowset -> rowset.getEndVersion() > version);
+  }
+
+  Set<Long> getStagedTxnIds() {
+    return streamUsableReplicas()
+        .flatMap(replica -> replica.info().getStagedTxnIdsList().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the bucket's usable replica with the highest {@code contiguous_version}. */
+  Optional<StoredReplica> findNewestReplica(int bucket) {
+    return usableReplicas.get(bucket).stream()
+        .max(Comparator.comparingLong(replica -> replica.info().getContiguousVersion()));
+  }
+
+  /** Returns 0 if the bucket has no usable replica. */
+  long getContiguousVersion(int bucket) {
+    return findNewestReplica(bucket)
+        .map(replica -> replica.info().getContiguousVersion())
+        .orElse(0L);
+  }
+
+  /** Returns whether the usable voting replicas that pass {@code test} form a majority. */
+  boolean hasMajority(int bucket, Predicate<StoredReplica> test) {
+    return partition
+        .layout()
+        .hasMajority(bucket, slot -> findReplica(bucket, slot).filter(test).isPresent());
+  }
+
+  /** Like {@link #hasMajority}, but a replica that was not observed counts as passing. */
+  boolean mayHaveMajority(int bucket, Predicate<StoredReplica> test) {
+    TabletLayout layout = partition.layout();
+    int voterCount = 0;
+    int failingCount = 0;
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      if (layout.isVoting(slot)) {
+        voterCount++;
+        failingCount += findReplica(bucket, slot).filter(test.negate()).isPresent() ? 1 : 0;
+      }
+    }
+    return Math.max(voterCount, layout.getReplicationFactor()) - failingCount
+        >= layout.getMajority(bucket);
+  }
+
+  boolean isStagedInEveryBucket(long txnId) {
+    return usableReplicas.stream()
+        .allMatch(replicas -> replicas.stream().anyMatch(replica -> replica.hasStaged(txnId)));
+  }
+
+  Optional<StoredReplica> findReplica(int bucket, int slot) {
+    long replicaId = partition.layout().getReplicaId(slot);
+    return usableReplicas.get(bucket).stream()
+        .filter(replica -> replica.info().getReplicaId() == replicaId)
+        .findAny();
+  }
+
+  /** Returns this partition with {@code version} both committed and visible. */
+  ObservedPartition withVersion(long version) {
+    Partition changed =
+        new Partition(
+            partition.id(),
+            partition.tableId(),
+            partition.definition(),
+            partition.layout(),
+            partition.created(),
+            version,
+            version,
+            partition.rowCount());
+    return new ObservedPartition(
+        table, changed, usableReplicas, unplacedReplicas, storedReplicaCount);
+  }
+
+  @Override
+  public String toString() {
+    return "partition '%s' (id=%d) of table '%s'"
+        .formatted(partition.definition().getName(), partition.id(), table.name());
+  }
+}

@@ -1,0 +1,71 @@
+package io.yardmaster.adoption.check;
+
+import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Takes the replicas of a partition from the nodes, where repair may have moved them. */
+final class PlacementRecovery {
+  private PlacementRecovery() {}
+
+  /** A partition without tablets gets those on the nodes, whose ids ascend in bucket order. */
+  static Partition recoverLayout(Partition partition, List<StoredReplica> replicas) {
+    Map<Long, List<StoredReplica>> replicasByTablet =
+        replicas.stream().collect(Collectors.groupingBy(replica -> replica.info().getTabletId()));
+    List<Tablet> listedTablets =
+        partition.layout().getBucketCount() > 0
+            ? partition.layout().getTablets()
+            : replicasByTablet.keySet().stream()
+                .sorted()
+                .map(id -> new Tablet(id, List.of()))
+                .toList();
+    List<Tablet> tablets =
+        listedTablets.stream()
+            .map(
+                tablet ->
+                    recoverTablet(
+                        partition, tablet, replicasByTablet.getOrDefault(tablet.id(), List.of())))
+            .toList();
+    return partition
+        .withDefinition(partition.definition().toBuilder().setBucketCount(tablets.size()).build())
+        .withLayout(new TabletLayout(0, partition.layout().getReplicationFactor(), tablets));
+  }
+
+  private static Tablet recoverTablet(
+      Partition partition, Tablet listed, List<StoredReplica> storedReplicas) {
+    Map<Long, Replica> replicasByNode = new LinkedHashMap<>();
+    // A listed replica that was not found has moved, unless the tablet is incomplete without it.
+    if (storedReplicas.size() < partition.layout().getReplicationFactor()) {
+      listed.replicas().forEach(replica -> replicasByNode.put(replica.nodeId(), replica));
+    }
+    for (StoredReplica stored : storedReplicas) {
+      replicasByNode.put(
+          stored.node().id(),
+          new Replica(
+              stored.info().getReplicaId(),
+              stored.node().id(),
+              recoverState(partition, listed, stored.info())));
+    }
+    return new Tablet(listed.id(), List.copyOf(replicasByNode.values()));
+  }
+
+  private static ReplicaState recoverState(Partition partition, Tablet listed, ReplicaInfo info) {
+    if (listed
+        .findReplica(info.getReplicaId())
+        .filter(replica -> replica.state() == ReplicaState.QUARANTINED)
+        .isPresent()) {
+      return ReplicaState.QUARANTINED;
+    }
+    return info.getContiguousVersion() >= partition.visibleVersion()
+        ? ReplicaState.VOTING
+        : ReplicaState.CATCHING_UP;
+  }
+}

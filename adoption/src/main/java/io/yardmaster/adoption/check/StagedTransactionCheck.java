@@ -1,0 +1,86 @@
+package io.yardmaster.adoption.check;
+
+import io.yardmaster.adoption.check.Finding.Kind;
+import io.yardmaster.adoption.check.TargetState.VersionSource;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Compares the transactions that are staged on the nodes with those that an adoption expects. */
+final class StagedTransactionCheck {
+  private final List<Finding> findings;
+
+  /** By txn_id: the partitions in which a transaction without a known outcome is staged. */
+  private final Map<Long, List<ObservedPartition>> unlistedTransactions = new TreeMap<>();
+
+  StagedTransactionCheck(TargetState target, List<Finding> findings) {
+    this.findings = findings;
+    for (ObservedPartition observed : target.partitions().values()) {
+      observed
+          .getStagedTxnIds()
+          .forEach(
+              txnId ->
+                  unlistedTransactions
+                      .computeIfAbsent(txnId, _ -> new ArrayList<>())
+                      .add(observed));
+    }
+    target.versions().values().stream()
+        .flatMap(versions -> versions.values().stream())
+        .map(VersionSource::txnId)
+        .forEach(unlistedTransactions::remove);
+    for (UnfinishedTransaction transaction : target.transactions()) {
+      if (transaction.getStatus().getState() == TransactionState.PRECOMMITTED) {
+        checkPrecommitted(transaction.getStatus().getTxnId(), target.listPartitions(transaction));
+      }
+    }
+  }
+
+  /**
+   * A label without an unfinished transaction claims that its load is visible, and the master will
+   * discard what is still staged of it. That is refuted if a majority has not published it.
+   */
+  void checkLabel(ExportedLabel label) {
+    List<ObservedPartition> partitions = unlistedTransactions.remove(label.getTxnId());
+    if (partitions == null) {
+      return;
+    }
+    for (ObservedPartition observed : partitions) {
+      if (observed
+          .streamBuckets()
+          .anyMatch(
+              bucket ->
+                  observed.hasMajority(bucket, replica -> replica.hasStaged(label.getTxnId())))) {
+        findings.add(
+            Kind.MISSING_VERSION.createFinding(
+                "label=%s is listed as visible, but its txn_id=%d is only staged in %s",
+                label.getLabel(), label.getTxnId(), observed));
+      }
+    }
+  }
+
+  /** Call it after the last label. */
+  void reportUnlistedTransactions() {
+    unlistedTransactions.forEach(
+        (txnId, partitions) ->
+            findings.add(
+                Kind.UNLISTED_TRANSACTION.createFinding(
+                    "txn_id=%d stays staged in %d partitions, such as %s",
+                    txnId, partitions.size(), partitions.getFirst())));
+  }
+
+  private void checkPrecommitted(long txnId, List<ObservedPartition> partitions) {
+    unlistedTransactions.remove(txnId);
+    for (ObservedPartition observed : partitions) {
+      if (!observed.isStagedInEveryBucket(txnId)) {
+        findings.add(
+            Kind.MISSING_VERSION.createFinding(
+                "the pre-committed txn_id=%d is not staged in every tablet of %s",
+                txnId, observed));
+      }
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.yardmaster.adoption.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The state that an adoption is to establish: the manifest's, or the one that recovery derived.
+ *
+ * @param partitions by id
+ * @param transactions those that the new journal has to finish
+ * @param versions by partition id and version: the transactions above the manifest's visible
+ *     versions
+ * @param lostTxnIds the manifest's pre-committed transactions whose outcome is unknown
+ */
+public record TargetState(
+    Map<Long, ObservedPartition> partitions,
+    List<UnfinishedTransaction> transactions,
+    Map<Long, Map<Long, VersionSource>> versions,
+    Set<Long> lostTxnIds) {
+
+  /** The transaction of one version. */
+  public record VersionSource(long txnId) {
+    /** A transaction without rows that closes a gap. It has yet to get an id and be staged. */
+    static final VersionSource FILLER = new VersionSource(0);
+
+    public boolean isFiller() {
+      return equals(FILLER);
+    }
+  }
+
+  static TargetState fromManifest(MetadataImage manifest, Map<Long, ObservedPartition> partitions) {
+    Map<Long, Map<Long, VersionSource>> versions = new TreeMap<>();
+    for (UnfinishedTransaction transaction : manifest.unfinishedTransactions().values()) {
+      TransactionStatus status = transaction.getStatus();
+      if (status.getState() == TransactionState.COMMITTED) {
+        for (PartitionWrite write : status.getPartitionsList()) {
+          versions
+              .computeIfAbsent(write.getPartitionId(), _ -> new TreeMap<>())
+              .put(write.getVersion(), new VersionSource(status.getTxnId()));
+        }
+      }
+    }
+    return new TargetState(
+        partitions, List.copyOf(manifest.unfinishedTransactions().values()), versions, Set.of());
+  }
+
+  public Map<Long, VersionSource> getVersions(ObservedPartition observed) {
+    return versions.getOrDefault(observed.partition().id(), Map.of());
+  }
+
+  public List<ExportedLabel> removeLostLabels(List<ExportedLabel> labels) {
+    return labels.stream().filter(label -> !lostTxnIds.contains(label.getTxnId())).toList();
+  }
+
+  List<ObservedPartition> listPartitions(UnfinishedTransaction transaction) {
+    return transaction.getStatus().getPartitionsList().stream()
+        .map(write -> requireNonNull(partitions.get(write.getPartitionId())))
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.yardmaster.adoption.check;
+
+import io.yardmaster.adoption.check.Finding.Kind;
+import io.yardmaster.adoption.check.TargetState.VersionSource;
+import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.RowsetInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Checks that the nodes hold exactly the versions of one partition that an adoption expects. */
+record VersionCheck(
+    ObservedPartition observed,
+    Map<Long, VersionSource> versions,
+    Set<Long> reachedNodeIds,
+    List<Finding> findings) {
+
+  void checkPartition() {
+    if (observed.usableReplicas().isEmpty()) {
+      findings.add(Kind.MISSING_VERSION.createFinding("%s has no tablets", observed));
+    }
+    observed.streamBuckets().forEach(this::checkTablet);
+    observed.streamBuckets().forEach(this::reportLaggingReplicas);
+    observed.streamUsableReplicas().forEach(this::checkPublishedVersions);
+    observed.unplacedReplicas().forEach(this::checkUnplacedReplica);
+  }
+
+  private void checkTablet(int bucket) {
+    Partition partition = observed.partition();
+    TabletLayout layout = partition.layout();
+    // Replicas of a partition without loads may be missing because they were not created yet.
+    boolean mayBeOutdated =
+        partition.committedVersion() == Partition.INITIAL_VERSION
+            ? layout.hasMajority(bucket, slot -> !reachedNodeIds.contains(layout.getNodeId(slot)))
+            : observed.mayHaveMajority(bucket, _ -> false);
+    if (mayBeOutdated) {
+      findings.add(
+          Kind.TOO_FEW_REPLICAS.createFinding(
+              "tablet_id=%d of %s has %d usable replicas; the others may hold a later visible version",
+              layout.getTabletId(bucket), observed, observed.usableReplicas().get(bucket).size()));
+    }
+    long contiguousVersion =
+        Math.max(Partition.INITIAL_VERSION, observed.getContiguousVersion(bucket));
+    LongStream.rangeClosed(contiguousVersion + 1, partition.committedVersion())
+        .filter(version -> !isObtainable(bucket, version))
+        .findFirst()
+        .ifPresent(
+            version ->
+                findings.add(
+                    Kind.MISSING_VERSION.createFinding(
+                        "no usable replica of tablet_id=%d of %s has published or staged version=%d",
+                        layout.getTabletId(bucket), observed, version)));
+  }
+
+  private void reportLaggingReplicas(int bucket) {
+    TabletLayout layout = observed.partition().layout();
+    long visibleVersion = observed.partition().visibleVersion();
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      long version =
+          observed
+              .findReplica(bucket, slot)
+              .map(replica -> replica.info().getContiguousVersion())
+              .orElse(0L);
+      if (version < visibleVersion && reachedNodeIds.contains(layout.getNodeId(slot))) {
+        findings.add(
+            Kind.NEEDS_REPAIR.createFinding(
+                "the replica of tablet_id=%d on node_id=%d is %s",
+                layout.getTabletId(bucket),
+                layout.getNodeId(slot),
+                version == 0
+                    ? "missing, corrupt or quarantined"
+                    : "at version=%d of %d".formatted(version, visibleVersion)));
+      }
+    }
+  }
+
+  private boolean isObtainable(int bucket, long version) {
+    VersionSource source = versions.get(version);
+    return observed.usableReplicas().get(bucket).stream()
+        .anyMatch(
+            replica ->
+                replica.hasPublished(version)
+                    || (source != null
+                        && (source.isFiller() || replica.hasStaged(source.txnId()))));
+  }
+
+  private void checkPublishedVersions(StoredReplica replica) {
+    long committedVersion = observed.partition().committedVersion();
+    if (replica.info().getMaxVersion() > committedVersion) {
+      findings.add(
+          Kind.UNEXPLAINED_VERSION.createFinding(
+              "%s has version=%d, but %s ends at version=%d",
+              replica, replica.info().getMaxVersion(), observed, committedVersion));
+    }
+    for (RowsetInfo rowset : replica.info().getRowsetsList()) {
+      VersionSource expected = versions.get(rowset.getEndVersion());
+      if (expected != null && rowset.getTxnId() != 0 && rowset.getTxnId() != expected.txnId()) {
+        findings.add(
+            Kind.UNEXPLAINED_VERSION.createFinding(
+                "%s has txn_id=%d at version=%d, expected txn_id=%d",
+                replica, rowset.getTxnId(), rowset.getEndVersion(), expected.txnId()));
+      }
+    }
+  }
+
+  private void checkUnplacedReplica(StoredReplica replica) {
+    TabletLayout layout = observed.partition().layout();
+    if (layout.getBucketCount() == 0 || layout.findBucket(replica.info().getTabletId()) < 0) {
+      findings.add(
+          Kind.UNKNOWN_TABLET.createFinding(
+              "%s belongs to %s, which lacks that tablet", replica, observed));
+    } else {
+      findings.add(
+          Kind.UNLISTED_REPLICA.createFinding("%s will be neither used nor dropped", replica));
+      checkPublishedVersions(replica);
+    }
+  }
+}

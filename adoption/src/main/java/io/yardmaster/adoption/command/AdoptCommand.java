@@ -1,0 +1,230 @@
+package io.yardmaster.adoption.command;
+
+import com.google.common.collect.Multimaps;
+import io.yardmaster.adoption.Adoption;
+import io.yardmaster.adoption.ClusterConnection;
+import io.yardmaster.adoption.check.AdoptionPlan;
+import io.yardmaster.adoption.check.Finding;
+import io.yardmaster.adoption.check.NodeCheck;
+import io.yardmaster.adoption.manifest.ManifestReader;
+import io.yardmaster.adoption.tier.Fence;
+import io.yardmaster.adoption.tier.ProbeResult;
+import io.yardmaster.adoption.tier.Progress;
+import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.cli.Subcommand;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.JournalRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code yardmaster adopt}. Results go to standard output, and progress to standard error. */
+@Command(
+    name = "adopt",
+    description = "Takes over the storage nodes of another coordinator, without copying data.")
+public final class AdoptCommand implements Subcommand {
+  private static final int MAX_FINDINGS_PER_KIND_IN_RUN = 10;
+
+  @CommandLine.Spec CommandLine.Model.CommandSpec command = CommandLine.Model.CommandSpec.create();
+
+  @Override
+  public Integer call() {
+    throw new CommandLine.ParameterException(command.commandLine(), "Missing required subcommand");
+  }
+
+  @Command(
+      name = "fence",
+      description =
+          "Raises the nodes' epoch, so that they refuse every order of their current coordinator.")
+  void fenceNodes(
+      @Mixin ConfigOption config,
+      @Option(
+              names = "--manifest",
+              paramLabel = "FILE",
+              description = "An earlier export that lists the nodes.")
+          Optional<Path> manifestFile,
+      @Option(
+              names = "--node",
+              split = ",",
+              paramLabel = "HOST:PORT",
+              description = "A storage node, in addition to those of the manifest.")
+          @Nullable List<String> addresses)
+      throws IOException {
+    try (ClusterConnection cluster = config.openConnection()) {
+      // This also keeps a repeated command from fencing the cluster that has adopted the nodes.
+      checkNotInUse(cluster.fetchImage(false));
+      StorageTier tier = createTier(cluster);
+      MetadataImage manifest =
+          manifestFile.isPresent() ? readImage(manifestFile.get()) : MetadataImage.EMPTY;
+      List<Finding> findings = new ArrayList<>();
+      ProbeResult probe =
+          NodeCheck.probeNodes(
+              tier, manifest, Objects.requireNonNullElse(addresses, List.of()), findings);
+      reportFindings(findings, Set.of(), Integer.MAX_VALUE);
+      if (probe.nodes().isEmpty()) {
+        throw new YardmasterException(
+            ErrorCode.UNAVAILABLE, "No node of --manifest or --node was reached");
+      }
+      long epoch = new Fence(cluster.getAddresses()).fenceNodes(tier, probe);
+      printResult(
+          "Fenced %d nodes at epoch=%d; %d were not reached"
+              .formatted(probe.nodes().size(), epoch, probe.failures().size()));
+    }
+  }
+
+  @Command(
+      name = "check",
+      description = "Lists every difference between a manifest and the nodes, and changes nothing.")
+  void checkManifest(@Mixin ConfigOption config, @Mixin ManifestOptions options)
+      throws IOException {
+    try (ClusterConnection cluster = config.openConnection()) {
+      AdoptionPlan plan = options.planAdoption(cluster, createTier(cluster));
+      reportFindings(plan.findings(), options.acceptedKinds, Integer.MAX_VALUE);
+      printResult("Ready to adopt " + plan.describeContents());
+    }
+  }
+
+  @Command(
+      name = "run",
+      description =
+          "Checks a manifest against the fenced nodes, and imports it into newly bootstrapped coordinators. Repeat it if it is interrupted.")
+  void runAdoption(@Mixin ConfigOption config, @Mixin ManifestOptions options) throws IOException {
+    try (ClusterConnection cluster = config.openConnection()) {
+      if (isAdopted(cluster.fetchImage(false), options.manifestFile)) {
+        printResult("The coordinators have already adopted " + options.manifestFile);
+        return;
+      }
+      StorageTier tier = createTier(cluster);
+      AdoptionPlan plan = options.planAdoption(cluster, tier);
+      reportFindings(plan.findings(), options.acceptedKinds, MAX_FINDINGS_PER_KIND_IN_RUN);
+      Adoption adoption = new Adoption(cluster, tier, plan, options.manifestFile);
+      if (options.recover) {
+        adoption.completeVersions();
+      }
+      adoption.importMetadata();
+      int pendingCount = adoption.awaitCommittedTransactions();
+      tier.progress().printStep("Finished");
+      printResult("Adopted " + plan.describeContents());
+      if (pendingCount > 0) {
+        printResult(
+            pendingCount
+                + " committed transactions become visible once repair has restored their majorities");
+      }
+    }
+  }
+
+  @Command(
+      name = "abort",
+      description =
+          "Discards the staged rows of transactions that an adoption listed as UNLISTED_TRANSACTION.")
+  void abortTransactions(
+      @Mixin ConfigOption config,
+      @Parameters(arity = "1..*", paramLabel = "TXN_ID") List<Long> txnIds) {
+    try (ClusterConnection cluster = config.openConnection()) {
+      MetadataImage image = cluster.fetchImage(false);
+      for (long txnId : txnIds) {
+        if (txnId < 1
+            || txnId >= image.cluster().getFirstTxnId()
+            || image.unfinishedTransactions().containsKey(txnId)) {
+          throw new YardmasterException(
+              ErrorCode.INVALID_ARGUMENT,
+              "txn_id=%d is no unlisted transaction of a previous coordinator".formatted(txnId));
+        }
+      }
+      for (long txnId : txnIds) {
+        Abort.Builder abort =
+            Abort.newBuilder()
+                .setTxnId(txnId)
+                .setReason("aborted by an operator after an adoption");
+        printResult(
+            "txn_id=%d is %s"
+                .formatted(
+                    txnId,
+                    cluster
+                        .proposeRecord(JournalRecord.newBuilder().setAbort(abort))
+                        .getTransaction()
+                        .getState()));
+      }
+    }
+  }
+
+  /** Throws if the journal of {@code image} neither has adopted the manifest nor can adopt it. */
+  private static boolean isAdopted(MetadataImage image, Path manifestFile) throws IOException {
+    if (image.cluster().getManifestDigest().isEmpty()) {
+      checkNotInUse(image);
+      return false;
+    }
+    try (ManifestReader reader = new ManifestReader(manifestFile)) {
+      if (!reader.readDigest().equals(image.cluster().getManifestDigest())) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "The coordinators hold an import of another manifest than %s; an adoption needs newly bootstrapped ones"
+                .formatted(manifestFile));
+      }
+    }
+    return !image.cluster().getImporting();
+  }
+
+  private static void checkNotInUse(MetadataImage image) {
+    if (image.nextId() != MetadataImage.EMPTY.nextId()) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "The coordinators have had backends or databases; an adoption needs newly bootstrapped ones");
+    }
+  }
+
+  private static MetadataImage readImage(Path manifestFile) throws IOException {
+    try (ManifestReader reader = new ManifestReader(manifestFile)) {
+      return reader.readImage();
+    }
+  }
+
+  /** Prints the findings, and throws if any of them forbids going on. */
+  private void reportFindings(
+      List<Finding> findings, Set<Finding.Kind> acceptedKinds, int maxCountPerKind) {
+    List<String> refusals = new ArrayList<>();
+    Multimaps.index(findings, Finding::kind)
+        .asMap()
+        .forEach(
+            (kind, group) -> {
+              // An operator needs every txn_id, and cannot list them after the adoption.
+              int maxCount =
+                  kind == Finding.Kind.UNLISTED_TRANSACTION ? Integer.MAX_VALUE : maxCountPerKind;
+              group.stream().limit(maxCount).forEach(finding -> printResult(finding.toString()));
+              if (group.size() > maxCount) {
+                printResult(
+                    new Finding(kind, "and %d more".formatted(group.size() - maxCount)).toString());
+              }
+              if (kind.getSeverity() != Finding.Severity.NOTICE && !acceptedKinds.contains(kind)) {
+                refusals.add(group.size() + " " + kind);
+              }
+            });
+    if (!refusals.isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "Found %s; nothing was changed".formatted(String.join(", ", refusals)));
+    }
+  }
+
+  private StorageTier createTier(ClusterConnection cluster) {
+    return new StorageTier(
+        cluster.getStorageClient(), new Progress(command.commandLine().getErr()));
+  }
+
+  private void printResult(String line) {
+    command.commandLine().getOut().println(line);
+  }
+}

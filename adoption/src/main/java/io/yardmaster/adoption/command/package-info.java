@@ -1,0 +1,5 @@
+/** The adopt and export commands. */
+@NullMarked
+package io.yardmaster.adoption.command;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,160 @@
+package io.yardmaster.adoption.manifest;
+
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
+import io.yardmaster.master.catalog.DynamicPartitioning;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.sql.SqlText;
+import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.statement.definition.PartitionDecoder;
+import io.yardmaster.statement.definition.TableDecoder;
+import io.yardmaster.statement.support.TableName;
+import io.yardmaster.statement.support.Tables;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Decodes the SQL in a manifest with the same code as CREATE TABLE and ADD PARTITION. */
+final class DdlDecoder {
+  private static final int MAX_NEXT_COLUMN_ID = 1 << 30;
+
+  private final SqlTextParser parser = new SqlTextParser();
+
+  /** Returns the table without partitions; those in its DDL are ignored. */
+  Table decodeTable(TableLine line) {
+    SqlParser.WriteStatementContext statement = parseStatement(line.ddl()).writeStatement();
+    checkValid(
+        statement != null
+            && statement.createTableStatement() != null
+            && statement.createTableStatement().tableDefinition() != null,
+        "The ddl of table id=%d is no CREATE TABLE statement with columns",
+        line.id());
+    SqlParser.CreateTableStatementContext create = statement.createTableStatement();
+    String name = Syntax.decodeName(create.name).getLast();
+    TableDefinition definition =
+        TableDecoder.decodeTable(
+                new TableName(String.valueOf(line.databaseId()), name), create.tableDefinition())
+            .getDefinition();
+    DynamicPartitioning.validate(definition);
+    return new Table(
+        line.id(),
+        line.databaseId(),
+        name,
+        replaceColumnIds(definition, line),
+        PartitionIndex.EMPTY);
+  }
+
+  PartitionDefinition decodePartition(TableDefinition table, PartitionLine line) {
+    Partitioning.Kind kind = table.getPartitioning().getKind();
+    checkValid(
+        line.values().isEmpty() == (kind == Partitioning.Kind.NONE),
+        "values='%s' does not fit the table's partitioning %s",
+        line.values(),
+        kind);
+    PartitionDefinition.Builder partition =
+        kind == Partitioning.Kind.NONE
+            ? PartitionDefinition.newBuilder()
+            : decodeValues(table, line.values()).toBuilder();
+    if (kind == Partitioning.Kind.RANGE) {
+      // Lines have no order, so LESS THAN starts below all keys and not at a preceding partition.
+      if (!partition.hasLowerBound()) {
+        partition.setLowerBound(PartitionKey.getDefaultInstance());
+      }
+      checkValid(
+          PartitionKeys.isBelowUpperBound(partition.getLowerBound(), partition.build()),
+          "The range values='%s' is empty",
+          line.values());
+    }
+    return partition
+        .setName(TableName.checkNewName(line.name()))
+        .setBucketCount(line.tablets().size())
+        .build();
+  }
+
+  private PartitionDefinition decodeValues(TableDefinition table, String values) {
+    List<SqlParser.TableChangeContext> changes =
+        parseStatement("ALTER TABLE t ADD PARTITION p VALUES " + values)
+            .writeStatement()
+            .alterTableStatement()
+            .tableChange();
+    checkValid(changes.size() == 1, "values='%s' describes more than one partition", values);
+    return new PartitionDecoder(table)
+        .decodeAddition((SqlParser.AddPartitionsContext) changes.getFirst())
+        .getFirst();
+  }
+
+  private SqlParser.StandaloneStatementContext parseStatement(String sql) {
+    return parser.parse(SqlText.tokenize(sql), SqlParser::standaloneStatement);
+  }
+
+  /** Replaces the column ids that CREATE TABLE would assign with those that the nodes know. */
+  private static TableDefinition replaceColumnIds(TableDefinition definition, TableLine line) {
+    Function<Integer, Integer> storedIds = mapColumnIds(definition, line);
+    TableDefinition.Builder table = definition.toBuilder().setNextColumnId(line.nextColumnId());
+    for (ColumnDefinition.Builder column : table.getColumnsBuilderList()) {
+      column.getColumnBuilder().setColumnId(storedIds.apply(column.getColumn().getColumnId()));
+    }
+    if (definition.hasDeleteMarkerColumnId()) {
+      table.setDeleteMarkerColumnId(storedIds.apply(definition.getDeleteMarkerColumnId()));
+    }
+    if (definition.hasSequenceColumnId()) {
+      table.setSequenceColumnId(storedIds.apply(definition.getSequenceColumnId()));
+    }
+    if (definition.hasPartitioning()) {
+      table
+          .getPartitioningBuilder()
+          .clearColumnIds()
+          .addAllColumnIds(
+              definition.getPartitioning().getColumnIdsList().stream().map(storedIds).toList());
+    }
+    table
+        .getDistributionBuilder()
+        .clearColumnIds()
+        .addAllColumnIds(
+            definition.getDistribution().getColumnIdsList().stream().map(storedIds).toList());
+    return table.build();
+  }
+
+  private static Int2IntMap mapColumnIds(TableDefinition definition, TableLine line) {
+    List<String> names = Tables.getNames(definition.getColumnsList());
+    checkValid(
+        line.columnIds().keySet().equals(Set.copyOf(names)),
+        "column_ids names %s, expected %s",
+        line.columnIds().keySet(),
+        names);
+    checkValid(
+        Set.copyOf(line.columnIds().values()).size() == names.size(),
+        "column_ids=%s repeats an id",
+        line.columnIds());
+    checkValid(
+        line.nextColumnId() <= MAX_NEXT_COLUMN_ID,
+        "next_column_id=%d exceeds 2^30",
+        line.nextColumnId());
+    Int2IntMap storedIds = new Int2IntOpenHashMap();
+    for (ColumnDefinition column : definition.getColumnsList()) {
+      int id = requireNonNull(line.columnIds().get(column.getName()));
+      checkValid(
+          id >= 0 && id < line.nextColumnId(),
+          "Column '%s' has id=%d, expected at least 0 and below next_column_id=%d",
+          column.getName(),
+          id,
+          line.nextColumnId());
+      storedIds.put(column.getColumn().getColumnId(), id);
+    }
+    return storedIds;
+  }
+}

@@ -1,0 +1,292 @@
+package io.yardmaster.adoption.manifest;
+
+import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
+import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
+import static io.yardmaster.statement.support.Errors.checkValid;
+
+import com.google.common.net.HostAndPort;
+import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
+import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
+import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
+import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;
+import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
+import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.ReplicaEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.RoleLine;
+import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
+import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.UserLine;
+import io.yardmaster.adoption.manifest.ManifestLine.ViewLine;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Accounts;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Account;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.statement.security.AccountDirectory;
+import io.yardmaster.statement.support.TableName;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * Builds an image from the lines of a manifest. It establishes the invariants that replay otherwise
+ * maintains, such as unique names and ids, because the journal imports the image as it is.
+ */
+final class ManifestDecoder {
+  private final DdlDecoder ddlDecoder = new DdlDecoder();
+  private final ClusterState cluster;
+  private final Map<Long, StorageNode> nodes = new HashMap<>();
+  private final Map<Long, Partition> partitions = new HashMap<>();
+  private final TransactionDecoder transactions = new TransactionDecoder(partitions);
+  private final Set<String> addresses = new HashSet<>();
+  private final LongSet objectIds = new LongOpenHashSet();
+  private final LongSet tabletIds = new LongOpenHashSet();
+  private final LongSet replicaIds = new LongOpenHashSet();
+  private Catalog catalog = MetadataImage.EMPTY.catalog();
+  private Accounts accounts = MetadataImage.EMPTY.accounts();
+
+  ManifestDecoder(HeaderLine header) {
+    checkValid(
+        header.formatVersion() == ManifestLine.FORMAT_VERSION,
+        "Cannot read format_version=%d: this release reads version %d",
+        header.formatVersion(),
+        ManifestLine.FORMAT_VERSION);
+    cluster =
+        ClusterState.newBuilder()
+            .setClusterId(checkId("cluster_id", header.clusterId()))
+            .setNextId(checkId("next_id", header.nextId()))
+            .setNextTxnId(checkId("next_txn_id", header.nextTxnId()))
+            .build();
+  }
+
+  void addLine(ManifestLine line) {
+    switch (line) {
+      case NodeLine node -> addNode(node);
+      case RoleLine role -> addAccount(AccountCodec.decodeRole(role));
+      case UserLine user -> addAccount(AccountCodec.decodeUser(user));
+      case DatabaseLine database -> addDatabase(database);
+      case ViewLine view -> addView(view);
+      case TableLine table -> addTable(table);
+      case PartitionLine partition -> addPartition(partition);
+      case TransactionLine transaction -> addTransaction(transaction);
+      case HeaderLine _, LabelLine _, EndLine _ ->
+          throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The line is out of order");
+    }
+  }
+
+  MetadataImage toImage() {
+    PSortedMap<Long, UnfinishedTransaction> unfinished = transactions.commitTransactions();
+    return new MetadataImage(
+        0,
+        cluster,
+        TreePMap.from(nodes),
+        catalog,
+        accounts,
+        TreePMap.from(partitions),
+        unfinished,
+        TreePMap.empty());
+  }
+
+  private void addNode(NodeLine line) {
+    checkValid(
+        HostAndPort.fromString(line.address()).hasPort(),
+        "Invalid address='%s': expected host:port",
+        line.address());
+    checkValid(
+        addresses.add(line.address()) && !nodes.containsKey(line.id()),
+        "Node id=%d or address='%s' is listed twice",
+        line.id(),
+        line.address());
+    checkAllocated("node", line.id());
+    nodes.put(
+        line.id(),
+        StorageNode.newBuilder()
+            .setId(line.id())
+            .setAddress(line.address())
+            .setRack(line.rack())
+            .setDecommissioning(line.decommissioning())
+            .build());
+  }
+
+  private void addAccount(Account account) {
+    checkValid(
+        !(account.getRole() ? accounts.roles() : accounts.users()).containsKey(account.getName()),
+        "Account '%s' is listed twice",
+        account.getName());
+    for (String roleName : account.getRoleNamesList()) {
+      checkValid(
+          new AccountDirectory(accounts).findRole(roleName).isPresent(),
+          "No earlier line defines role '%s'",
+          roleName);
+    }
+    accounts = accounts.withAccount(account);
+  }
+
+  private void addDatabase(DatabaseLine line) {
+    String name = TableName.checkNewName(line.name());
+    catalog = catalog.withDatabase(new Database(line.id(), name));
+    addObject(RecycledObject.Kind.DATABASE, line.id(), line.dropTimeMillis());
+    if (line.dropTimeMillis() == 0) {
+      checkValid(
+          catalog.findDatabase(name).isEmpty() && !TableName.isInformationSchema(name),
+          "Database '%s' already exists",
+          name);
+      catalog = catalog.withDatabaseIds(catalog.databaseIds().plus(name, line.id()));
+    }
+  }
+
+  private void addView(ViewLine line) {
+    Database database = getReferenced(catalog.databases(), "database_id", line.databaseId());
+    checkNameIsFree(database, TableName.checkNewName(line.name()));
+    checkValid(!line.query().isBlank(), "View '%s' has no query", line.name());
+    ViewDefinition view =
+        ViewDefinition.newBuilder()
+            .setName(line.name())
+            .setQueryText(line.query())
+            .setDefaultDatabase(line.defaultDatabase())
+            .addAllColumnNames(line.columns())
+            .setComment(line.comment())
+            .build();
+    catalog = catalog.withDatabase(database.withViews(database.views().plus(line.name(), view)));
+  }
+
+  private void addTable(TableLine line) {
+    Database database = getReferenced(catalog.databases(), "database_id", line.databaseId());
+    Table table = ddlDecoder.decodeTable(line);
+    catalog = catalog.withTable(table);
+    addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
+    if (line.dropTimeMillis() == 0) {
+      checkNameIsFree(database, table.name());
+      catalog =
+          catalog.withDatabase(
+              database.withTableIds(database.tableIds().plus(table.name(), table.id())));
+    }
+  }
+
+  private void addPartition(PartitionLine line) {
+    Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
+    PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
+    addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
+    TabletLayout layout =
+        new TabletLayout(
+            0,
+            table.definition().getReplicationFactor(),
+            line.tablets().stream().map(this::decodeTablet).toList());
+    long version = checkId("visible_version", line.visibleVersion());
+    partitions.put(
+        line.id(),
+        new Partition(line.id(), table.id(), definition, layout, true, version, version, 0));
+    if (line.dropTimeMillis() == 0) {
+      PartitionIndex index = table.partitions();
+      Optional<String> conflictingName =
+          index
+              .findByName(line.name())
+              .or(() -> index.findOverlapping(definition))
+              .map(PartitionIndex.Entry::name);
+      checkValid(
+          conflictingName.isEmpty(),
+          "Partition '%s' has the name or a key of partition '%s'",
+          line.name(),
+          conflictingName.orElse(""));
+      catalog =
+          catalog.withTable(
+              table.withPartitions(index.plus(new PartitionIndex.Entry(line.id(), definition))));
+    }
+  }
+
+  private void addTransaction(TransactionLine line) {
+    checkValid(
+        checkId("txn_id", line.txnId()) < cluster.getNextTxnId(),
+        "txn_id=%d is not below next_txn_id=%d",
+        line.txnId(),
+        cluster.getNextTxnId());
+    transactions.addTransaction(line, getReferenced(catalog.tables(), "table_id", line.tableId()));
+  }
+
+  private Tablet decodeTablet(TabletEntry entry) {
+    claimId(tabletIds, "tablet", entry.id());
+    List<Replica> replicas = entry.replicas().stream().map(this::decodeReplica).toList();
+    checkValid(
+        !replicas.isEmpty()
+            && replicas.stream().map(Replica::nodeId).distinct().count() == replicas.size(),
+        "Tablet id=%d must have at least one replica, and at most one on each node",
+        entry.id());
+    return new Tablet(entry.id(), replicas);
+  }
+
+  private Replica decodeReplica(ReplicaEntry entry) {
+    claimId(replicaIds, "replica", entry.id());
+    getReferenced(nodes, "node_id", entry.nodeId());
+    ReplicaState state =
+        switch (entry.state()) {
+          case "", "VOTING" -> ReplicaState.VOTING;
+          case "CATCHING_UP" -> ReplicaState.CATCHING_UP;
+          case "QUARANTINED" -> ReplicaState.QUARANTINED;
+          default ->
+              throw new YardmasterException(
+                  ErrorCode.INVALID_ARGUMENT, "Unknown replica state=" + entry.state());
+        };
+    return new Replica(entry.id(), entry.nodeId(), state);
+  }
+
+  /** The three kinds share one id space, because they share the recycle bin. */
+  private void addObject(RecycledObject.Kind kind, long id, long dropTimeMillis) {
+    claimId(objectIds, "database, table or partition", id);
+    if (dropTimeMillis != 0) {
+      RecycledObject object =
+          RecycledObject.newBuilder()
+              .setKind(kind)
+              .setId(id)
+              .setDropTimeMillis(checkId("drop_time_millis", dropTimeMillis))
+              // In the order of their times, and before every drop in the new journal.
+              .setDropIndex(Long.MIN_VALUE + dropTimeMillis)
+              .build();
+      catalog = catalog.withRecycleBin(catalog.recycleBin().plus(id, object));
+    }
+  }
+
+  private void claimId(LongSet usedIds, String kind, long id) {
+    checkAllocated(kind, id);
+    checkValid(usedIds.add(id), "Another %s has id=%d", kind, id);
+  }
+
+  private void checkAllocated(String kind, long id) {
+    checkValid(
+        id > 0 && id < cluster.getNextId(),
+        "A %s has id=%d, expected at least 1 and below next_id=%d",
+        kind,
+        id,
+        cluster.getNextId());
+  }
+
+  private static void checkNameIsFree(Database database, String name) {
+    checkValid(
+        !database.tableIds().containsKey(name) && !database.views().containsKey(name),
+        "Table '%s.%s' already exists",
+        database.name(),
+        name);
+  }
+}

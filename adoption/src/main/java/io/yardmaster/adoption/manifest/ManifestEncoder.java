@@ -1,0 +1,142 @@
+package io.yardmaster.adoption.manifest;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
+import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
+import io.yardmaster.adoption.manifest.ManifestLine.NodeLine;
+import io.yardmaster.adoption.manifest.ManifestLine.PartitionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.ReplicaEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.TableLine;
+import io.yardmaster.adoption.manifest.ManifestLine.TabletEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
+import io.yardmaster.adoption.manifest.ManifestLine.ViewLine;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.statement.definition.TablePrinter;
+import io.yardmaster.statement.support.Tables;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The inverse of {@link ManifestDecoder}. */
+record ManifestEncoder(MetadataImage image) {
+  Stream<ManifestLine> encodeImage() {
+    ClusterState cluster = image.cluster();
+    return Streams.concat(
+        Stream.of(
+            new HeaderLine(
+                ManifestLine.FORMAT_VERSION,
+                cluster.getClusterId(),
+                cluster.getNextId(),
+                cluster.getNextTxnId())),
+        image.nodes().values().stream()
+            .map(
+                node ->
+                    new NodeLine(
+                        node.getId(),
+                        node.getAddress(),
+                        node.getRack(),
+                        node.getDecommissioning())),
+        image.accounts().roles().values().stream().map(AccountCodec::encodeRole),
+        image.accounts().users().values().stream().map(AccountCodec::encodeUser),
+        image.catalog().databases().values().stream().flatMap(this::encodeDatabase),
+        image.catalog().tables().values().stream().map(this::encodeTable),
+        image.partitions().values().stream().map(this::encodePartition),
+        image.unfinishedTransactions().values().stream()
+            .filter(
+                transaction ->
+                    image.catalog().tables().containsKey(transaction.getStatus().getTableId()))
+            .map(this::encodeTransaction));
+  }
+
+  private Stream<ManifestLine> encodeDatabase(Database database) {
+    return Stream.concat(
+        Stream.of(
+            new DatabaseLine(database.id(), database.name(), getDropTimeMillis(database.id()))),
+        database.views().values().stream()
+            .map(
+                view ->
+                    new ViewLine(
+                        database.id(),
+                        view.getName(),
+                        view.getQueryText(),
+                        view.getDefaultDatabase(),
+                        view.getColumnNamesList(),
+                        view.getComment())));
+  }
+
+  private TableLine encodeTable(Table table) {
+    Map<String, Integer> columnIds = new TreeMap<>();
+    table
+        .definition()
+        .getColumnsList()
+        .forEach(column -> columnIds.put(column.getName(), column.getColumn().getColumnId()));
+    return new TableLine(
+        table.id(),
+        table.databaseId(),
+        TablePrinter.formatTable(table.withPartitions(PartitionIndex.EMPTY)),
+        columnIds,
+        table.definition().getNextColumnId(),
+        getDropTimeMillis(table.id()));
+  }
+
+  private PartitionLine encodePartition(Partition partition) {
+    List<ColumnDefinition> columns =
+        Tables.getPartitionColumns(image.getTableOf(partition).definition());
+    return new PartitionLine(
+        partition.id(),
+        partition.tableId(),
+        partition.definition().getName(),
+        TablePrinter.formatPartitionValues(partition.definition(), columns),
+        partition.visibleVersion(),
+        getDropTimeMillis(partition.id()),
+        partition.layout().getTablets().stream()
+            .map(
+                tablet ->
+                    new TabletEntry(
+                        tablet.id(), Lists.transform(tablet.replicas(), this::encodeReplica)))
+            .toList());
+  }
+
+  /** The next adoption could not check an unchecked node: it would lack this one's versions. */
+  private ReplicaEntry encodeReplica(Replica replica) {
+    boolean isUnchecked = image.getNode(replica.nodeId()).getUncheckedVersionsCount() > 0;
+    ReplicaState state = isUnchecked ? ReplicaState.QUARANTINED : replica.state();
+    return new ReplicaEntry(
+        replica.id(), replica.nodeId(), state == ReplicaState.VOTING ? "" : state.name());
+  }
+
+  private TransactionLine encodeTransaction(UnfinishedTransaction transaction) {
+    TransactionStatus status = transaction.getStatus();
+    return new TransactionLine(
+        status.getTxnId(),
+        status.getTableId(),
+        status.getFirstLabel(),
+        transaction.getPrecommitTimeoutMillis(),
+        status.getPartitionsList().stream()
+            .filter(write -> image.partitions().containsKey(write.getPartitionId()))
+            .map(write -> new VersionEntry(write.getPartitionId(), write.getVersion()))
+            .toList());
+  }
+
+  private long getDropTimeMillis(long objectId) {
+    return image
+        .catalog()
+        .recycleBin()
+        .getOrDefault(objectId, RecycledObject.getDefaultInstance())
+        .getDropTimeMillis();
+  }
+}

@@ -1,0 +1,96 @@
+package io.yardmaster.adoption.manifest;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One line of a manifest, as docs/manifest.md describes it. Other programs write this format, so it
+ * shares no type with the journal. An absent field is 0, false or empty.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(name = "header", value = ManifestLine.HeaderLine.class),
+  @JsonSubTypes.Type(name = "node", value = ManifestLine.NodeLine.class),
+  @JsonSubTypes.Type(name = "role", value = ManifestLine.RoleLine.class),
+  @JsonSubTypes.Type(name = "user", value = ManifestLine.UserLine.class),
+  @JsonSubTypes.Type(name = "database", value = ManifestLine.DatabaseLine.class),
+  @JsonSubTypes.Type(name = "view", value = ManifestLine.ViewLine.class),
+  @JsonSubTypes.Type(name = "table", value = ManifestLine.TableLine.class),
+  @JsonSubTypes.Type(name = "partition", value = ManifestLine.PartitionLine.class),
+  @JsonSubTypes.Type(name = "transaction", value = ManifestLine.TransactionLine.class),
+  @JsonSubTypes.Type(name = "label", value = ManifestLine.LabelLine.class),
+  @JsonSubTypes.Type(name = "end", value = ManifestLine.EndLine.class)
+})
+sealed interface ManifestLine {
+  int FORMAT_VERSION = 1;
+
+  record HeaderLine(int formatVersion, long clusterId, long nextId, long nextTxnId)
+      implements ManifestLine {}
+
+  record NodeLine(long id, String address, String rack, boolean decommissioning)
+      implements ManifestLine {}
+
+  record RoleLine(String name, List<GrantEntry> grants) implements ManifestLine {}
+
+  record UserLine(
+      String name,
+      String host,
+      String passwordHash,
+      Map<String, byte[]> credentials,
+      List<String> roles,
+      List<GrantEntry> grants)
+      implements ManifestLine {}
+
+  record GrantEntry(String privilege, String database, String table) {}
+
+  record DatabaseLine(long id, String name, long dropTimeMillis) implements ManifestLine {}
+
+  record ViewLine(
+      long databaseId,
+      String name,
+      String query,
+      String defaultDatabase,
+      List<String> columns,
+      String comment)
+      implements ManifestLine {}
+
+  record TableLine(
+      long id,
+      long databaseId,
+      String ddl,
+      Map<String, Integer> columnIds,
+      int nextColumnId,
+      long dropTimeMillis)
+      implements ManifestLine {}
+
+  record PartitionLine(
+      long id,
+      long tableId,
+      String name,
+      String values,
+      long visibleVersion,
+      long dropTimeMillis,
+      List<TabletEntry> tablets)
+      implements ManifestLine {}
+
+  record TabletEntry(long id, List<ReplicaEntry> replicas) {}
+
+  record ReplicaEntry(long id, long nodeId, String state) {}
+
+  record TransactionLine(
+      long txnId,
+      long tableId,
+      String label,
+      long precommitTimeoutMillis,
+      List<VersionEntry> partitions)
+      implements ManifestLine {}
+
+  record VersionEntry(long id, long version) {}
+
+  record LabelLine(long databaseId, long tableId, long txnId, String label)
+      implements ManifestLine {}
+
+  record EndLine() implements ManifestLine {}
+}

@@ -1,0 +1,108 @@
+package io.yardmaster.adoption.manifest;
+
+import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
+import static io.yardmaster.statement.support.Errors.checkValid;
+import static java.util.Objects.requireNonNull;
+
+import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
+import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** Decodes the unfinished transactions of a manifest. */
+final class TransactionDecoder {
+  private final Map<Long, Partition> partitions;
+  private final Map<Long, UnfinishedTransaction> transactions = new HashMap<>();
+  private final Map<VersionEntry, TransactionLine> committedByVersion = new LinkedHashMap<>();
+
+  /** {@code partitions} is the caller's map by id, which {@link #commitTransactions} updates. */
+  TransactionDecoder(Map<Long, Partition> partitions) {
+    this.partitions = partitions;
+  }
+
+  void addTransaction(TransactionLine line, Table table) {
+    checkValid(!transactions.containsKey(line.txnId()), "txn_id=%d is listed twice", line.txnId());
+    checkValid(
+        line.partitions().stream().map(VersionEntry::id).distinct().count()
+            == line.partitions().size(),
+        "txn_id=%d lists a partition twice",
+        line.txnId());
+    boolean isCommitted = line.precommitTimeoutMillis() <= 0;
+    TransactionStatus.Builder status =
+        TransactionStatus.newBuilder()
+            .setTxnId(line.txnId())
+            .setState(isCommitted ? TransactionState.COMMITTED : TransactionState.PRECOMMITTED)
+            .setDatabaseId(table.databaseId())
+            .setTableId(table.id())
+            .setFirstLabel(line.label());
+    for (VersionEntry entry : line.partitions()) {
+      checkValid(
+          getReferenced(partitions, "partition id", entry.id()).tableId() == table.id(),
+          "Partition id=%d is not in table_id=%d",
+          entry.id(),
+          table.id());
+      checkValid(
+          isCommitted == (entry.version() != 0),
+          "txn_id=%d must have either versions or precommit_timeout_millis",
+          line.txnId());
+      checkValid(
+          !isCommitted || committedByVersion.put(entry, line) == null,
+          "Two transactions have version=%d of partition id=%d",
+          entry.version(),
+          entry.id());
+      status.addPartitionsBuilder().setPartitionId(entry.id()).setVersion(entry.version());
+    }
+    transactions.put(
+        line.txnId(),
+        UnfinishedTransaction.newBuilder()
+            .setStatus(status)
+            .setPrecommitTimeoutMillis(line.precommitTimeoutMillis())
+            .build());
+  }
+
+  /**
+   * Raises the committed versions of the partitions, one transaction at a time. If there is no such
+   * order, because of a gap or a cycle, the master could never make the transactions visible.
+   */
+  PSortedMap<Long, UnfinishedTransaction> commitTransactions() {
+    Queue<TransactionLine> candidates = new ArrayDeque<>(committedByVersion.values());
+    while (!candidates.isEmpty()) {
+      List<VersionEntry> versions = candidates.remove().partitions();
+      if (versions.stream()
+          .allMatch(entry -> getPartition(entry).committedVersion() + 1 == entry.version())) {
+        for (VersionEntry entry : versions) {
+          partitions.put(entry.id(), getPartition(entry).withNextVersionCommitted());
+          committedByVersion.remove(entry);
+          Optional.ofNullable(
+                  committedByVersion.get(new VersionEntry(entry.id(), entry.version() + 1)))
+              .ifPresent(candidates::add);
+        }
+      }
+    }
+    checkValid(
+        committedByVersion.isEmpty(),
+        "The versions of txn_ids=%s do not follow their partitions' visible_version in one order without gaps",
+        committedByVersion.values().stream()
+            .map(TransactionLine::txnId)
+            .distinct()
+            .limit(10)
+            .toList());
+    return TreePMap.from(transactions);
+  }
+
+  private Partition getPartition(VersionEntry entry) {
+    return requireNonNull(partitions.get(entry.id()));
+  }
+}

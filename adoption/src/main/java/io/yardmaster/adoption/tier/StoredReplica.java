@@ -1,0 +1,24 @@
+package io.yardmaster.adoption.tier;
+
+import io.yardmaster.protocol.ReplicaInfo;
+
+/** A replica as its node describes it. */
+public record StoredReplica(ReachedNode node, ReplicaInfo info) {
+  public boolean hasStaged(long txnId) {
+    return info.getStagedTxnIdsList().contains(txnId);
+  }
+
+  /** Above {@code contiguous_version} this needs the list of rowsets. */
+  public boolean hasPublished(long version) {
+    return version <= info.getContiguousVersion()
+        || info.getRowsetsList().stream()
+            .anyMatch(
+                rowset -> rowset.getStartVersion() <= version && version <= rowset.getEndVersion());
+  }
+
+  @Override
+  public String toString() {
+    return "replica_id=%d of tablet_id=%d on %s"
+        .formatted(info.getReplicaId(), info.getTabletId(), node.address());
+  }
+}

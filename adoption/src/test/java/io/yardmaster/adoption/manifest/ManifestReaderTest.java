@@ -1,0 +1,114 @@
+package io.yardmaster.adoption.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads the example of docs/manifest.md, and variations of it. */
+class ManifestReaderTest {
+  @TempDir Path directory;
+
+  private final List<ExportedLabel> labels = new ArrayList<>();
+  private String example;
+
+  @BeforeEach
+  void readExample() throws IOException {
+    String page =
+        Files.readString(Path.of(System.getProperty("yardmaster.root"), "docs", "manifest.md"));
+    int startIndex = page.indexOf("{\"type\":\"header\"");
+    example = page.substring(startIndex, page.indexOf("```", startIndex));
+  }
+
+  @Test
+  void writerAndReaderAreInverses() throws IOException {
+    MetadataImage image = readManifest(example);
+    List<ExportedLabel> expectedLabels = List.copyOf(labels);
+    Path file = directory.resolve("export.jsonl");
+
+    try (ManifestWriter writer = new ManifestWriter(file)) {
+      writer.writeImage(image);
+      writer.writeLabels(labels);
+      writer.commitFile();
+    }
+
+    assertThat(readManifest(Files.readString(file))).isEqualTo(image);
+    assertThat(labels).hasSize(2).isEqualTo(expectedLabels);
+    assertThat(image.getPartition(30).committedVersion()).isEqualTo(42);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void unfinishedExportKeepsThePreviousFile() throws IOException {
+    MetadataImage image = readManifest(example);
+    Path file = Files.writeString(directory.resolve("export.jsonl"), "previous");
+
+    try (ManifestWriter writer = new ManifestWriter(file)) {
+      writer.writeImage(image);
+    }
+
+    assertThat(file).hasContent("previous");
+    assertThat(directory).isDirectoryNotContaining("glob:**.partial");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          "format_version":1   | "format_version":2     | line 1: Cannot read format_version=2
+          "cluster_id":4711,   | ~~                     | line 1: Invalid cluster_id=0
+          "rack"               | "shelf"                | line 2: Unrecognized field "shelf"
+          "type":"role"        | "type":"group"         | type id 'group'
+          10.0.0.2:9060        | 10.0.0.1:9060          | is listed twice
+          SELECT_PRIV          | ADMIN_PRIV             | Cannot grant ADMIN_PRIV
+          "roles":["reader"]   | "roles":["writer"]     | defines role 'writer'
+          "roles":["reader"]   | "roles":[null]         | Invalid `null` value
+          "*2470               | "2470                  | Invalid password_hash of user 'analyst'
+          CREATE TABLE         | CREATE TABEL           | TABEL
+          "weight":4           | "mass":4               | column_ids names
+          "weight":4           | "weight":1             | repeats an id
+          "next_column_id":5   | "next_column_id":4     | below next_column_id=4
+          '2027-01-02'         | '2027-01-01'           | is empty
+          "id":30,"table_id"   | "id":10,"table_id"     | Another database, table or partition has id=10
+          "id":102             | "id":101               | Another replica has id=101
+          "id":102             | "id":1020              | below next_id=1000
+          "id":102             | "id":102.0             | Floating-point
+          "node_id":3          | "node_id":2            | at most one on each node
+          "node_id":3          | "node_id":9            | No earlier line defines node_id=9
+          "version":42         | "version":43           | txn_ids=[801] do not follow
+          "txn_id":800         | "txn_id":900           | not below next_txn_id=900
+          {"type":"end"}       | ~~                     | truncated
+          {"type":"end"}       | {"type":"end"} {}      | to come last
+          """)
+  void namesTheCauseOfAnInvalidManifest(String target, String replacement, String expectedMessage) {
+    assertThatThrownBy(() -> readManifest(example.replace(target, replacement)))
+        .isInstanceOf(YardmasterException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private MetadataImage readManifest(String text) throws IOException {
+    labels.clear();
+    try (ManifestReader reader =
+        new ManifestReader(Files.writeString(directory.resolve("input.jsonl"), text))) {
+      MetadataImage image = reader.readImage();
+      reader.readLabels((batch, _) -> labels.addAll(batch));
+      return image;
+    }
+  }
+}
