@@ -27,9 +27,9 @@ final class MemberCommands {
 
   private static final List<String> DENSE_NODE_OPTIONS =
       List.of(
-          "-Xms16m",
+          "-Xms64m",
           "-Xmx128m",
-          "-Xmn8m",
+          "-Xmn32m",
           "-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=1",
           "-XX:+UnlockDiagnosticVMOptions",

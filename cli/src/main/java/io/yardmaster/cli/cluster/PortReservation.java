@@ -1,11 +1,15 @@
 package io.yardmaster.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.ServerSocket;
 import java.net.SocketException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.stream.IntStream;
 
 /**
@@ -16,8 +20,8 @@ import java.util.stream.IntStream;
  * conflicts with no TCP listener, and the kernel releases it when the holder dies.
  */
 public final class PortReservation implements AutoCloseable {
-  private static final int FIRST_PORT = 27_000;
-  private static final int END_PORT = 32_700;
+  private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int BLOCK_COUNT = 57;
   private static final int BLOCK_SIZE = 100;
 
   private final int basePort;
@@ -28,7 +32,9 @@ public final class PortReservation implements AutoCloseable {
   }
 
   public static PortReservation reservePorts(int portCount) {
-    for (int basePort = FIRST_PORT; basePort + portCount <= END_PORT; basePort += BLOCK_SIZE) {
+    int endPort = readFirstEphemeralPort() / BLOCK_SIZE * BLOCK_SIZE;
+    int firstPort = endPort - BLOCK_COUNT * BLOCK_SIZE;
+    for (int basePort = firstPort; basePort + portCount <= endPort; basePort += BLOCK_SIZE) {
       PortReservation reservation = new PortReservation(basePort);
       if (reservation.lockBlocks(portCount)
           && IntStream.range(basePort, basePort + portCount)
@@ -39,7 +45,17 @@ public final class PortReservation implements AutoCloseable {
     }
     throw new ClusterException(
         "Found no %d consecutive free ports between %d and %d"
-            .formatted(portCount, FIRST_PORT, END_PORT));
+            .formatted(portCount, firstPort, endPort));
+  }
+
+  /** Ignores a range that starts so low that no unprivileged blocks fit below it. */
+  private static int readFirstEphemeralPort() {
+    try (Scanner range = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), UTF_8)) {
+      int port = range.nextInt();
+      return port >= 2 * BLOCK_COUNT * BLOCK_SIZE ? port : DEFAULT_FIRST_EPHEMERAL_PORT;
+    } catch (IOException e) {
+      return DEFAULT_FIRST_EPHEMERAL_PORT;
+    }
   }
 
   static boolean isPortFree(int port) {
