@@ -20,6 +20,10 @@
       <groupId>io.yardmaster</groupId>
       <artifactId>benchmark</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>adoption</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
