@@ -40,7 +40,9 @@ and read each distinct frame whole.
 ## What the random plan test found
 
 `RandomPlanTest` runs random plans with random estimates, limits, loads and node faults, against the same plan in one
-process. It has found no wrong answer, but two needless failures:
+process. It found one wrong answer, and only once its generator produced empty inputs more often; sqllogictest found the same.
+`SELECT count(DISTINCT a), count(*)` over no rows gave NULL for the second count, as the SUM of no partial counts. It also
+found two needless failures:
 
 - A union of a few rows failed when a node was lost in its second branch, because the first branch's rows had already gone
   to the client. The first 256 KiB of a result are now computed before any row is sent.

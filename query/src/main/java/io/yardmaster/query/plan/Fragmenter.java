@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
@@ -58,7 +59,8 @@ public final class Fragmenter {
       case LogicalPlan.Filter filter ->
           distribute(filter.input(), feedsLargeJoin).addOperator(filter);
       case Project project -> addProject(distribute(project.input(), feedsLargeJoin), project);
-      case Aggregate aggregate -> distributeAggregate(aggregate, feedsLargeJoin);
+      case Aggregate aggregate ->
+          restoreZeroCounts(distributeAggregate(aggregate, feedsLargeJoin), aggregate);
       case Join join -> distributeJoin(join, feedsLargeJoin);
       case Sort sort -> distributeSort(sort);
       case LogicalPlan.Values _, LogicalPlan.UnionAll _, LogicalPlan.Window _ ->
@@ -164,6 +166,27 @@ public final class Fragmenter {
     return addAggregate(
         addAggregate(partial.shuffleRows(valueColumns, workerCount), merge).gatherRows(null),
         total);
+  }
+
+  /**
+   * A DISTINCT call gives the partial step groups, so an empty input leaves no partial row. If the
+   * aggregate itself has no groups, its merge then returns NULL as the SUM of the partial counts.
+   */
+  private static Subplan restoreZeroCounts(Subplan merged, Aggregate aggregate) {
+    if (!aggregate.groupColumns().isEmpty()
+        || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+      return merged;
+    }
+    List<Expr> outputs = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      Expr result = new Expr.ColumnReference(outputs.size(), call.type());
+      outputs.add(
+          call.kind() == AggregateCall.Kind.COUNT
+              ? new Expr.Call(
+                  "ifnull", call.type(), List.of(result, new Expr.Constant(call.type(), 0L)))
+              : result);
+    }
+    return addProject(merged, new Project(aggregate, outputs));
   }
 
   private Subplan distributeJoin(Join join, boolean feedsLargeJoin) {

@@ -14,6 +14,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryResult;
@@ -103,6 +104,18 @@ class DistributedQueryExecutorTest {
 
     assertThat(fixture.runQuery(sumWeights(scanTable(emptyTable)))).containsExactly("[0, null]");
     assertThat(fixture.nodes.takeExecuteRequests()).isEmpty();
+  }
+
+  @Test
+  void countsZeroRowsBesideADistinctCall() {
+    List<AggregateCall> calls =
+        List.of(
+            Plans.createAggregateCall(AggregateCall.Kind.COUNT, true, HUB),
+            Plans.createAggregateCall(AggregateCall.Kind.COUNT, false));
+    LogicalPlan noRows = scanTable(events, compareColumn(HUB, "less", 0));
+
+    assertThat(fixture.runQuery(new LogicalPlan.Aggregate(noRows, List.of(), calls, 1)))
+        .containsExactly("[0, 0]");
   }
 
   @Test
