@@ -44,6 +44,9 @@ checker had ignored overlapping loads that touch none of the ten returned groups
 a load can only raise a group. An upsert can lower one, and so remove it from the result without
 leaving a trace there. Such loads now count for the groups that they lower. A test shows that the
 same answer still fails if the upsert does not overlap the query or does not lower the group enough.
+The first fix was wrong too: it added empty groups to rankings of fewer than ten. What had been
+missing was a random test with overlapping requests. `ConcurrentHistoryTest` is that test; with the
+old checker it fails on UNIQUE tables alone, as the real runs did.
 
 ## Limits
 
