@@ -1,15 +1,16 @@
 package io.yardmaster.acceptance.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Resources;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,17 +21,20 @@ import org.junit.jupiter.params.provider.MethodSource;
  * or {@code ! number text} for an error. Without any, it must succeed and return no rows.
  */
 class SqlScriptTest {
+  private static final Path SCRIPT_DIRECTORY =
+      Path.of("src/test/resources/io/yardmaster/acceptance/sql");
   private static final Pattern STEP =
       Pattern.compile("(?ms)^([^#\\s].*?);\\n((?:[>~!] [^\\n]*\\n)*)");
 
-  static List<String> listScriptNames() {
-    return List.of("tables", "writes", "sessions", "tools", "administration");
+  static List<String> listScriptNames() throws IOException {
+    try (Stream<Path> files = Files.list(SCRIPT_DIRECTORY)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
   }
 
   /** Group 1 of each step is the statement, and group 2 its expectation. */
   static List<MatchResult> readSteps(String scriptName) throws IOException {
-    String script =
-        Resources.toString(Resources.getResource(SqlScriptTest.class, scriptName + ".test"), UTF_8);
+    String script = Files.readString(SCRIPT_DIRECTORY.resolve(scriptName));
     assertThat(script).containsPattern(STEP);
     return STEP.matcher(script).results().toList();
   }

@@ -2,6 +2,7 @@ package io.yardmaster.statement.listing;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.client.MetadataView;
@@ -10,7 +11,6 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
-import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SyntaxTreeBuilder;
 import io.yardmaster.sql.grammar.SqlParser.ExpressionContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTransactionsStatementContext;
@@ -21,7 +21,7 @@ import io.yardmaster.sql.tree.SqlExpression.Constant;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
-import java.util.List;
+import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,15 @@ import org.jspecify.annotations.Nullable;
  * every label ever used.
  */
 public final class TransactionListing {
-  private static final int MAX_LABEL_COUNT = 200_000;
+  /** Labels are kept forever. Clients written for Doris expect only the recent ones. */
+  private static final int MAX_LABEL_COUNT = 100_000;
+
+  /** Each coordinator has its own block of ids, so they order only the adopted transactions. */
+  private static final Comparator<Row> COMMIT_ORDER =
+      Comparator.comparing(
+          Row::status,
+          Comparator.comparingLong(TransactionStatus::getJournalIndex)
+              .thenComparingLong(TransactionStatus::getTxnId));
 
   private record Row(String label, TransactionStatus status) {}
 
@@ -79,11 +87,12 @@ public final class TransactionListing {
       }
       if (key.equals("label like") && text.indexOf('%') == text.length() - 1) {
         // Connectors put unescaped underscores in the prefix, and mean them literally.
-        List<LabelStatus> labels =
-            metadata.listLabels(
-                database.id(), CharMatcher.anyOf("%\\").removeFrom(text), MAX_LABEL_COUNT + 1);
-        SqlLimits.checkLimit("the count of matching labels", labels.size(), MAX_LABEL_COUNT);
-        return labels.stream().map(this::createRow);
+        return metadata
+            .streamLabels(database.id(), CharMatcher.anyOf("%\\").removeFrom(text))
+            .map(this::createRow)
+            .filter(this::isVisible)
+            .collect(Comparators.greatest(MAX_LABEL_COUNT, COMMIT_ORDER))
+            .stream();
       }
       if (key.equals("status =") && text.matches("(?i)(PRE)?COMMITTED")) {
         return listUnfinished()
