@@ -67,6 +67,7 @@ final class ManifestDecoder {
   private final LongSet replicaIds = new LongOpenHashSet();
   private Catalog catalog = MetadataImage.EMPTY.catalog();
   private Accounts accounts = MetadataImage.EMPTY.accounts();
+  private long nextId;
 
   ManifestDecoder(HeaderLine header) {
     checkValid(
@@ -74,10 +75,10 @@ final class ManifestDecoder {
         "Cannot read format_version=%d: this release reads version %d",
         header.formatVersion(),
         ManifestLine.FORMAT_VERSION);
+    nextId = checkId("next_id", header.nextId());
     cluster =
         ClusterState.newBuilder()
             .setClusterId(checkId("cluster_id", header.clusterId()))
-            .setNextId(checkId("next_id", header.nextId()))
             .setNextTxnId(checkId("next_txn_id", header.nextTxnId()))
             .build();
   }
@@ -101,7 +102,7 @@ final class ManifestDecoder {
     PSortedMap<Long, UnfinishedTransaction> unfinished = transactions.commitTransactions();
     return new MetadataImage(
         0,
-        cluster,
+        cluster.toBuilder().setNextId(nextId).build(),
         TreePMap.from(nodes),
         catalog,
         accounts,
@@ -120,7 +121,7 @@ final class ManifestDecoder {
         "Node id=%d or address='%s' is listed twice",
         line.id(),
         line.address());
-    checkAllocated("node", line.id());
+    raiseNextId(line.id());
     nodes.put(
         line.id(),
         StorageNode.newBuilder()
@@ -269,17 +270,13 @@ final class ManifestDecoder {
   }
 
   private void claimId(LongSet usedIds, String kind, long id) {
-    checkAllocated(kind, id);
+    raiseNextId(id);
     checkValid(usedIds.add(id), "Another %s has id=%d", kind, id);
   }
 
-  private void checkAllocated(String kind, long id) {
-    checkValid(
-        id > 0 && id < cluster.getNextId(),
-        "A %s has id=%d, expected at least 1 and below next_id=%d",
-        kind,
-        id,
-        cluster.getNextId());
+  /** Lines that an operator has added to a backup have ids above its header's. */
+  private void raiseNextId(long id) {
+    nextId = Math.max(nextId, checkId("id", id) + 1);
   }
 
   private static void checkNameIsFree(Database database, String name) {

@@ -87,7 +87,7 @@ class ManifestReaderTest {
           '2027-01-02'         | '2027-01-01'           | is empty
           "id":30,"table_id"   | "id":10,"table_id"     | Another database, table or partition has id=10
           "id":102             | "id":101               | Another replica has id=101
-          "id":102             | "id":1020              | below next_id=1000
+          "id":102             | "id":-102              | Invalid id=-102
           "id":102             | "id":102.0             | Floating-point
           "node_id":3          | "node_id":2            | at most one on each node
           "node_id":3          | "node_id":9            | No earlier line defines node_id=9
