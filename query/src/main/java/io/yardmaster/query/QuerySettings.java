@@ -33,6 +33,11 @@ public final class QuerySettings {
           "query_result_buffer_bytes",
           "256KiB",
           "How much of a result is computed before its first row is sent. Until then a query survives the loss of any stream.");
+  public static final Setting<Long> RESULT_CACHE_BYTES =
+      Setting.ofBytes(
+          "query_result_cache_bytes",
+          "64MiB",
+          "The size of the cache of results by fragment, partition and version. 0 turns off the cache and the sharing of running scans.");
   public static final Setting<Boolean> HEDGING_ENABLED =
       Setting.ofBoolean(
           "query_hedging_enabled",
@@ -86,6 +91,7 @@ public final class QuerySettings {
           MAX_BROADCAST_BYTES,
           MAX_GATHER_BYTES,
           RESULT_BUFFER_BYTES,
+          RESULT_CACHE_BYTES,
           HEDGING_ENABLED,
           LARGE_TABLET_COUNT,
           LARGE_ROW_COUNT,

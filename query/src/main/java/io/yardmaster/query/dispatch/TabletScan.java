@@ -15,6 +15,10 @@ public record TabletScan(PartitionScan partitionScan, int bucket) {
     return tablets;
   }
 
+  public long getPartitionId() {
+    return partitionScan.partition().id();
+  }
+
   TabletLayout getLayout() {
     return partitionScan.partition().layout();
   }

@@ -50,6 +50,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             Runtime.getRuntime().maxMemory() / 100 * settings.get(QuerySettings.MEMORY_PERCENT));
     Gauge.builder("yardmaster.query.memory.bytes", memory::getReservedBytes)
         .register(meterRegistry);
+    long cacheBytes = settings.get(QuerySettings.RESULT_CACHE_BYTES);
     services =
         new ExecutionServices(
             eventLoop,
@@ -64,6 +65,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
             BuiltInFunctions.COMPILER,
             memory,
+            cacheBytes == 0 ? null : new ResultCache(cacheBytes, meterRegistry, eventLoop),
             meterRegistry.counter("yardmaster.query.restarts"));
   }
 

@@ -11,6 +11,7 @@ import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
+import org.jspecify.annotations.Nullable;
 
 /** What all queries of one coordinator share. Every component is thread-safe. */
 record ExecutionServices(
@@ -23,6 +24,7 @@ record ExecutionServices(
     StageDispatcher dispatcher,
     ExpressionCompiler compiler,
     QueryMemory memory,
+    @Nullable ResultCache resultCache,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {
     return new Fragmenter(image, pruner, distributionLimits, feedback).createPhysicalPlan(plan);

@@ -1,5 +1,7 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.Iterables;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
@@ -20,6 +22,7 @@ final class FragmentTemplate implements Stage.PlanFactory {
   private final List<Stage> sources = new ArrayList<>();
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
   private List<PartitionScan> partitions = List.of();
+  private List<Expr> scanConjuncts = List.of();
 
   /** Encodes {@code root} and what is below it in the same fragment. */
   FragmentTemplate(
@@ -31,6 +34,46 @@ final class FragmentTemplate implements Stage.PlanFactory {
   /** Returns the operators in the order of the encoded plan, and so of its statistics. */
   List<PhysicalPlan> getPhysicalNodes() {
     return physicalNodes;
+  }
+
+  List<PartitionScan> getPartitions() {
+    return partitions;
+  }
+
+  boolean hasExchange() {
+    return !sources.isEmpty();
+  }
+
+  /** Returns whether the fragment aggregates or limits its rows. */
+  boolean reducesRows() {
+    return Iterables.any(encodedNodes, node -> node.hasAggregate() || node.hasSort());
+  }
+
+  long getEncodedBytes() {
+    return encodedNodes.stream().mapToLong(PlanNode::getSerializedSize).sum();
+  }
+
+  /** Returns the plan nodes with only the predicates that {@code partition} needs. */
+  List<PlanNode> encodeForPartition(PartitionScan partition) {
+    if (partition.conjuncts().equals(scanConjuncts)) {
+      return encodedNodes;
+    }
+    return encodedNodes.stream()
+        .map(
+            node ->
+                node.hasScan()
+                    ? PlanNode.newBuilder()
+                        .setScan(
+                            PlanNodes.encodeScan(
+                                node.getScan().getColumnsList(), partition.conjuncts()))
+                        .build()
+                    : node)
+        .toList();
+  }
+
+  /** Returns the stage, which has no exchange, over only some of its partitions. */
+  Stage createScanStage(List<PartitionScan> selectedPartitions) {
+    return new Stage(selectedPartitions, List.of(), Output.getDefaultInstance(), this);
   }
 
   Stage createStage(Output output) {
@@ -66,8 +109,9 @@ final class FragmentTemplate implements Stage.PlanFactory {
           }
           case PhysicalPlan.TableScan scan -> {
             partitions = scan.partitions();
+            scanConjuncts = scan.getConjuncts();
             yield PlanNode.newBuilder()
-                .setScan(PlanNodes.encodeScan(scan.scan().columns(), scan.getConjuncts()));
+                .setScan(PlanNodes.encodeScan(scan.scan().columns(), scanConjuncts));
           }
           case PhysicalPlan.Broadcast broadcast ->
               PlanNode.newBuilder().setValues(broadcastRows.apply(broadcast));

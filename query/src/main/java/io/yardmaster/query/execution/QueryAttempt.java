@@ -10,7 +10,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import java.util.ArrayDeque;
@@ -34,17 +33,13 @@ final class QueryAttempt implements AutoCloseable {
   private @Nullable Operator root;
   private boolean canRestart = true;
 
-  QueryAttempt(
-      ExecutionServices services,
-      PhysicalPlan plan,
-      DispatchContext dispatchContext,
-      QueryControl control) {
+  QueryAttempt(ExecutionServices services, PhysicalPlan plan, QueryContext query) {
     this.services = services;
     this.plan = plan;
-    this.control = control;
+    this.control = query.control();
     this.memory = services.memory().createQueryPool();
     this.operatorFactory = new LocalOperatorFactory(services.compiler(), control::checkRunning);
-    this.launcher = new StageLauncher(services.dispatcher(), dispatchContext, control, profile);
+    this.launcher = new StageLauncher(services.dispatcher(), query, operatorFactory, profile);
   }
 
   /**

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * first row a restart could repeat rows, so the query fails instead.
  */
 final class RunningQuery implements QueryResult {
-  private static final int MAX_NODE_FAILURE_RESTARTS = 8;
+  private static final int MAX_NODE_FAILURE_RESTARTS = 4;
 
   /** The waits before all replicas are tried again; a node may have been restarting or busy. */
   private static final ImmutableList<Duration> REFUSAL_BACKOFFS =
@@ -114,7 +114,9 @@ final class RunningQuery implements QueryResult {
       ticket = queue.requestTicket(options.user());
       control.awaitResult(ticket.getAdmission());
     }
-    attempt = new QueryAttempt(services, physicalPlan, dispatchContext, control);
+    ResultCache cache = options.resultCacheEnabled() ? services.resultCache() : null;
+    attempt =
+        new QueryAttempt(services, physicalPlan, new QueryContext(dispatchContext, control, cache));
     return attempt;
   }
 

@@ -6,9 +6,9 @@ import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.query.dispatch.StageOutput;
+import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import java.util.IdentityHashMap;
 
@@ -18,8 +18,8 @@ final class StageLauncher {
   private static final long MAX_TOTAL_BROADCAST_BYTES = 12 << 20;
 
   private final StageDispatcher dispatcher;
-  private final DispatchContext context;
-  private final QueryControl control;
+  private final QueryContext query;
+  private final LocalOperatorFactory operatorFactory;
   private final ExecutionProfile profile;
   private final IdentityHashMap<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows =
       new IdentityHashMap<>(2);
@@ -27,12 +27,12 @@ final class StageLauncher {
 
   StageLauncher(
       StageDispatcher dispatcher,
-      DispatchContext context,
-      QueryControl control,
+      QueryContext query,
+      LocalOperatorFactory operatorFactory,
       ExecutionProfile profile) {
     this.dispatcher = dispatcher;
-    this.context = context;
-    this.control = control;
+    this.query = query;
+    this.operatorFactory = operatorFactory;
     this.profile = profile;
   }
 
@@ -49,9 +49,25 @@ final class StageLauncher {
     FragmentTemplate template =
         new FragmentTemplate(
             gather.input(), broadcast -> requireNonNull(broadcastRows.get(broadcast)));
+    if (query.resultCache() != null && !template.hasExchange()) {
+      CachingStageRunner.StageOpener opener =
+          (stage, types) ->
+              new StageReader(
+                  dispatcher.startStage(stage, query.dispatch()), types, query.control(), memory);
+      PartialResultCombiner combiner =
+          new PartialResultCombiner(gather.input(), operatorFactory, memory);
+      return new CachingStageRunner(
+              query.resultCache(),
+              template,
+              gather.getTypes(),
+              opener,
+              combiner::combineBatches,
+              query.control())
+          .run();
+    }
     StageOutput output =
-        dispatcher.startStage(template.createStage(Output.getDefaultInstance()), context);
+        dispatcher.startStage(template.createStage(Output.getDefaultInstance()), query.dispatch());
     profile.addStage(template.getPhysicalNodes(), output);
-    return new StageReader(output, gather.getTypes(), control, memory);
+    return new StageReader(output, gather.getTypes(), query.control(), memory);
   }
 }

@@ -37,7 +37,10 @@ class DistributedQueryExecutorTest {
   private final Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
   private final ExecutorFixture fixture =
       new ExecutorFixture(
-          warehouse, Settings.DEFAULTS.with(QuerySettings.RESULT_BUFFER_BYTES, "1KiB"));
+          warehouse,
+          Settings.DEFAULTS
+              .with(QuerySettings.RESULT_BUFFER_BYTES, "1KiB")
+              .with(QuerySettings.RESULT_CACHE_BYTES, "0"));
 
   @BeforeEach
   void loadRows() {

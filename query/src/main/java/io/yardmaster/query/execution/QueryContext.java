@@ -1,0 +1,12 @@
+package io.yardmaster.query.execution;
+
+import io.yardmaster.query.dispatch.DispatchContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all attempts of one query share.
+ *
+ * @param resultCache null if the query does not use the cache
+ */
+record QueryContext(
+    DispatchContext dispatch, QueryControl control, @Nullable ResultCache resultCache) {}

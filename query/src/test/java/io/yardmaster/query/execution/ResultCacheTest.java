@@ -1,0 +1,178 @@
+package io.yardmaster.query.execution;
+
+import static io.yardmaster.query.testing.Plans.compareColumn;
+import static io.yardmaster.query.testing.Plans.joinOnHub;
+import static io.yardmaster.query.testing.Plans.scanTable;
+import static io.yardmaster.query.testing.Plans.sumWeights;
+import static io.yardmaster.query.testing.TestWarehouse.DAY;
+import static io.yardmaster.query.testing.TestWarehouse.HUB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Settings;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.ScanReplicas;
+import io.yardmaster.query.QueryOptions;
+import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
+import io.yardmaster.query.testing.TestWarehouse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ResultCacheTest {
+  private static final int BUCKET_COUNT = 6;
+
+  private final TestWarehouse warehouse = new TestWarehouse();
+  private final Table events = warehouse.createDailyTable("events");
+  private final ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
+  private final LogicalPlan dashboard = sumWeights(scanTable(events), HUB);
+  private final Random random = new Random(1);
+
+  @BeforeEach
+  void loadRows() {
+    warehouse.loadRandomRows(events, 300, random);
+  }
+
+  @Test
+  void rescansOnlyThePartitionThatChanged() {
+    assertThat(runAndCountScannedTablets(dashboard)).isEqualTo(8 * BUCKET_COUNT);
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
+
+    warehouse.loadRandomRows(events, 1, random);
+
+    assertThat(runAndCountScannedTablets(dashboard)).isEqualTo(BUCKET_COUNT);
+  }
+
+  @Test
+  void sharesEntriesBetweenDateRanges() {
+    runAndCountScannedTablets(
+        sumWeights(
+            scanTable(events, compareColumn(DAY, "greater", 2), compareColumn(DAY, "less", 6)),
+            HUB));
+
+    LogicalPlan shiftedRange =
+        sumWeights(
+            scanTable(
+                events,
+                compareColumn(DAY, "greater_or_equal", 4),
+                compareColumn(DAY, "less_or_equal", 6)),
+            HUB);
+
+    assertThat(runAndCountScannedTablets(shiftedRange)).isEqualTo(BUCKET_COUNT);
+  }
+
+  @Test
+  void answersAnOlderImageAtItsOwnVersionsAndKeepsTheNewerEntry() {
+    MetadataImage olderImage = warehouse.getImage();
+    warehouse.loadRandomRows(events, 5, random);
+    runAndCountScannedTablets(dashboard);
+
+    List<String> rows =
+        fixture.awaitRows(
+            fixture.startReader(
+                fixture.executor.execute(dashboard, olderImage, ExecutorFixture.OPTIONS)));
+
+    assertThat(rows).isEqualTo(warehouse.computeExpectedRows(dashboard, olderImage));
+    assertThat(countScannedTablets()).isPositive();
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
+  void keepsTheFactsOfAJoinWhenTheDimensionTableChanges() {
+    Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
+    warehouse.loadRandomRows(hubs, 20, random);
+    LogicalPlan plan = sumWeights(joinOnHub(scanTable(events), scanTable(hubs)), 4 + HUB);
+    runAndCountScannedTablets(plan);
+
+    warehouse.loadRandomRows(hubs, 20, random);
+
+    assertThat(runAndCountScannedTablets(plan)).isEqualTo(1);
+  }
+
+  @Test
+  void sharesARunningScanBetweenQueries() {
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+    CompletableFuture<List<String>> first = fixture.startReader(fixture.openResult(dashboard));
+    CompletableFuture<List<String>> second = fixture.startReader(fixture.openResult(dashboard));
+
+    assertThat(countScannedTablets()).isEqualTo(8 * BUCKET_COUNT);
+    assertThat(fixture.awaitRows(second))
+        .isEqualTo(fixture.awaitRows(first))
+        .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+  }
+
+  @Test
+  void answersAWaitingQueryWhenTheScanningOneIsCancelled() {
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+    QueryResult scanning = fixture.openResult(dashboard);
+    CompletableFuture<List<String>> cancelledRows = fixture.startReader(scanning);
+    CompletableFuture<List<String>> waitingRows =
+        fixture.startReader(fixture.openResult(dashboard));
+
+    scanning.cancel();
+
+    assertThatThrownBy(cancelledRows::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+    assertThat(fixture.awaitRows(waitingRows))
+        .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+  }
+
+  @Test
+  void cachesAWideScanOnlyOnceItRecurs() {
+    List<PartitionKey> days =
+        LongStream.rangeClosed(0, 8).mapToObj(TestWarehouse::createKey).toList();
+    Table wide =
+        warehouse.createTable("wide", List.of(DAY), TestWarehouse.createRanges(days), List.of(), 2);
+    warehouse.loadRandomRows(wide, 300, random);
+    LogicalPlan plan = sumWeights(scanTable(wide), HUB);
+
+    assertThat(Stream.generate(() -> runAndCountScannedTablets(plan)).limit(3))
+        .containsExactly(20, 20, 0);
+  }
+
+  @Test
+  void isBypassedBySessionOptionOrSetting() {
+    runAndCountScannedTablets(dashboard);
+    QueryOptions uncached = new QueryOptions("analyst", Duration.ofMinutes(1), false);
+    ExecutorFixture disabled =
+        new ExecutorFixture(
+            warehouse, Settings.DEFAULTS.with(QuerySettings.RESULT_CACHE_BYTES, "0"));
+    disabled.runQuery(dashboard);
+    disabled.nodes.takeExecuteRequests();
+
+    fixture.awaitRows(
+        fixture.startReader(fixture.executor.execute(dashboard, warehouse.getImage(), uncached)));
+    disabled.runQuery(dashboard);
+
+    assertThat(countScannedTablets()).isEqualTo(8 * BUCKET_COUNT);
+    assertThat(disabled.nodes.takeExecuteRequests()).isNotEmpty();
+  }
+
+  @CanIgnoreReturnValue
+  private int runAndCountScannedTablets(LogicalPlan plan) {
+    assertThat(fixture.runQuery(plan))
+        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    return countScannedTablets();
+  }
+
+  private int countScannedTablets() {
+    return fixture.nodes.takeExecuteRequests().stream()
+        .flatMap(request -> request.getExecuteFragment().getPlan().getScanReplicasList().stream())
+        .mapToInt(ScanReplicas::getTabletIdsCount)
+        .sum();
+  }
+}
