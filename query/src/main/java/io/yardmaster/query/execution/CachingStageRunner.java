@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.engine.operator.ValuesOperator;
@@ -47,6 +48,9 @@ final class CachingStageRunner {
   private static final long MAX_PLAN_BYTES = 256 << 10;
   private static final long MAX_RESULT_BYTES = 4 << 20;
 
+  /** The nodes' rows are held decoded, and then once more combined. */
+  private static final int DECODED_BYTES_PER_BYTE = 4;
+
   /** Starts a stage and returns its rows. */
   interface StageOpener {
     Operator openStage(Stage stage, List<DataType> types);
@@ -59,6 +63,7 @@ final class CachingStageRunner {
   private final StageOpener opener;
   private final Function<List<Batch>, Batch> combiner;
   private final QueryControl control;
+  private final MemoryReservation memory;
   private final List<Branch> claimedBranches = new ArrayList<>();
   private final List<ResultCache.Claim> claims = new ArrayList<>();
   private final List<PartitionScan> uncachedPartitions = new ArrayList<>();
@@ -67,17 +72,18 @@ final class CachingStageRunner {
   CachingStageRunner(
       ResultCache cache,
       FragmentTemplate template,
-      List<DataType> types,
       StageOpener opener,
       Function<List<Batch>, Batch> combiner,
-      QueryControl control) {
+      QueryControl control,
+      MemoryReservation memory) {
     this.cache = cache;
     this.template = template;
-    this.types = types;
+    this.types = template.getTypes();
     this.stage = new PartitionedStage(template, types);
     this.opener = opener;
     this.combiner = combiner;
     this.control = control;
+    this.memory = memory;
   }
 
   Operator run() {
@@ -165,8 +171,10 @@ final class CachingStageRunner {
         if (byteCount > MAX_RESULT_BYTES) {
           cache.markOversized(fingerprint);
           claimedBranches.forEach(branch -> uncachedPartitions.add(branch.scan()));
+          memory.release();
           return List.of();
         }
+        memory.resize(DECODED_BYTES_PER_BYTE * byteCount);
         stage.splitBatch(batch, batchesByBranch);
       }
     }

@@ -1,6 +1,5 @@
 package io.yardmaster.query.execution;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.engine.plan.PlanNodeOperator;
 import io.yardmaster.protocol.OperatorStatistics;
 import io.yardmaster.query.dispatch.StageOutput;
@@ -37,16 +36,22 @@ final class ExecutionProfile {
           local.node(),
           " (%s)".formatted(formatStatistics(List.of(local.operator().getStatistics()))));
     }
+    IdentityHashMap<PhysicalPlan, List<OperatorStatistics>> remoteStatistics =
+        new IdentityHashMap<>();
     for (RemoteStage stage : stages) {
-      List<List<OperatorStatistics>> fragments = stage.output().getStatistics();
-      for (int index = 0; index < stage.nodes().size(); index++) {
-        int nodeIndex = index;
-        String figures =
-            formatStatistics(Lists.transform(fragments, fragment -> fragment.get(nodeIndex)));
-        annotations.put(
-            stage.nodes().get(index), " (fragments=%d %s)".formatted(fragments.size(), figures));
+      for (List<OperatorStatistics> fragment : stage.output().getStatistics()) {
+        for (int index = 0; index < fragment.size(); index++) {
+          remoteStatistics
+              .computeIfAbsent(stage.nodes().get(index), _ -> new ArrayList<>())
+              .add(fragment.get(index));
+        }
       }
     }
+    remoteStatistics.forEach(
+        (node, fragments) ->
+            annotations.put(
+                node,
+                " (fragments=%d %s)".formatted(fragments.size(), formatStatistics(fragments))));
     return PlanPrinter.printPlan(plan, node -> annotations.getOrDefault(node, ""));
   }
 

@@ -2,6 +2,7 @@ package io.yardmaster.query.execution;
 
 import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
@@ -34,6 +35,10 @@ final class FragmentTemplate implements Stage.PlanFactory {
   /** Returns the operators in the order of the encoded plan, and so of its statistics. */
   List<PhysicalPlan> getPhysicalNodes() {
     return physicalNodes;
+  }
+
+  List<DataType> getTypes() {
+    return physicalNodes.getLast().getTypes();
   }
 
   List<PartitionScan> getPartitions() {

@@ -39,7 +39,9 @@ final class QueryAttempt implements AutoCloseable {
     this.control = query.control();
     this.memory = services.memory().createQueryPool();
     this.operatorFactory = new LocalOperatorFactory(services.compiler(), control::checkRunning);
-    this.launcher = new StageLauncher(services.dispatcher(), query, operatorFactory, profile);
+    this.launcher =
+        new StageLauncher(
+            services.dispatcher(), query, operatorFactory, profile, this::createReservation);
   }
 
   /**

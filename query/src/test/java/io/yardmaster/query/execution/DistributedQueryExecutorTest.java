@@ -25,11 +25,14 @@ import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DistributedQueryExecutorTest {
   private final TestWarehouse warehouse = new TestWarehouse();
@@ -99,6 +102,18 @@ class DistributedQueryExecutorTest {
         .allMatch(
             request ->
                 request.getExecuteFragment().getPlan().getNodesList().getLast().hasAggregate());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 10, 6", "5000, 1000, 48"})
+  void readsOnlyTheFirstPartitionIfItFillsALimit(
+      long limit, int expectedRowCount, int expectedTabletCount) {
+    LogicalPlan plan =
+        new LogicalPlan.Sort(scanTable(events), List.of(), 0, OptionalLong.of(limit));
+
+    assertThat(fixture.runQuery(plan)).hasSize(expectedRowCount);
+
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(expectedTabletCount);
   }
 
   @Test

@@ -16,7 +16,6 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
@@ -86,7 +85,7 @@ class ResultCacheTest {
                 fixture.executor.execute(dashboard, olderImage, ExecutorFixture.OPTIONS)));
 
     assertThat(rows).isEqualTo(warehouse.computeExpectedRows(dashboard, olderImage));
-    assertThat(countScannedTablets()).isPositive();
+    assertThat(fixture.nodes.takeScannedTabletCount()).isPositive();
     assertThat(runAndCountScannedTablets(dashboard)).isZero();
   }
 
@@ -108,7 +107,7 @@ class ResultCacheTest {
     CompletableFuture<List<String>> first = fixture.startReader(fixture.openResult(dashboard));
     CompletableFuture<List<String>> second = fixture.startReader(fixture.openResult(dashboard));
 
-    assertThat(countScannedTablets()).isEqualTo(8 * BUCKET_COUNT);
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(8 * BUCKET_COUNT);
     assertThat(fixture.awaitRows(second))
         .isEqualTo(fixture.awaitRows(first))
         .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
@@ -158,7 +157,7 @@ class ResultCacheTest {
         fixture.startReader(fixture.executor.execute(dashboard, warehouse.getImage(), uncached)));
     disabled.runQuery(dashboard);
 
-    assertThat(countScannedTablets()).isEqualTo(8 * BUCKET_COUNT);
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(8 * BUCKET_COUNT);
     assertThat(disabled.nodes.takeExecuteRequests()).isNotEmpty();
   }
 
@@ -166,13 +165,6 @@ class ResultCacheTest {
   private int runAndCountScannedTablets(LogicalPlan plan) {
     assertThat(fixture.runQuery(plan))
         .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
-    return countScannedTablets();
-  }
-
-  private int countScannedTablets() {
-    return fixture.nodes.takeExecuteRequests().stream()
-        .flatMap(request -> request.getExecuteFragment().getPlan().getScanReplicasList().stream())
-        .mapToInt(ScanReplicas::getTabletIdsCount)
-        .sum();
+    return fixture.nodes.takeScannedTabletCount();
   }
 }

@@ -97,6 +97,14 @@ public final class FakeStorageNodes implements StorageClient {
     return ImmutableList.copyOf(Iterables.consumingIterable(executeRequests));
   }
 
+  /** Counts the tablets in {@link #takeExecuteRequests}. */
+  public int takeScannedTabletCount() {
+    return takeExecuteRequests().stream()
+        .flatMap(request -> request.getExecuteFragment().getPlan().getScanReplicasList().stream())
+        .mapToInt(ScanReplicas::getTabletIdsCount)
+        .sum();
+  }
+
   /** Returns the fragments that were neither read to the end nor cancelled. */
   public int getOpenFragmentCount() {
     return fragments.size();
