@@ -17,7 +17,9 @@ import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.execution.PartitionedStage.Branch;
 import io.yardmaster.query.pruning.PartitionScan;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -161,8 +163,9 @@ final class CachingStageRunner {
 
   /** Returns the rows of the claimed partitions, or none if they are too many to cache. */
   private List<Batch> fulfillClaims(HashCode fingerprint) {
-    List<List<Batch>> batchesByBranch = new ArrayList<>();
-    claims.forEach(_ -> batchesByBranch.add(new ArrayList<>()));
+    Map<Long, List<Batch>> batchesByPartitionId = new LinkedHashMap<>();
+    claimedBranches.forEach(
+        branch -> batchesByPartitionId.put(branch.key().partitionId(), new ArrayList<>()));
     try (Operator output =
         opener.openStage(stage.createStage(claimedBranches), stage.getStageTypes(claims.size()))) {
       long byteCount = 0;
@@ -175,13 +178,14 @@ final class CachingStageRunner {
           return List.of();
         }
         memory.resize(DECODED_BYTES_PER_BYTE * byteCount);
-        stage.splitBatch(batch, batchesByBranch);
+        stage.splitBatch(batch, batchesByPartitionId);
       }
     }
     List<Batch> results = new ArrayList<>(claims.size());
-    for (int index = 0; index < claims.size(); index++) {
-      results.add(combiner.apply(batchesByBranch.get(index)));
-      claims.get(index).fulfill(BatchCodec.encode(results.getLast()).toByteString());
+    for (List<Batch> batches : batchesByPartitionId.values()) {
+      Batch rows = combiner.apply(batches);
+      claims.get(results.size()).fulfill(BatchCodec.encode(rows).toByteString());
+      results.add(rows);
     }
     return results;
   }

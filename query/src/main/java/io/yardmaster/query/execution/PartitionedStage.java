@@ -2,10 +2,10 @@ package io.yardmaster.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -13,14 +13,11 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.dispatch.NodeScan;
 import io.yardmaster.query.dispatch.Stage;
-import io.yardmaster.query.plan.PlanNodes;
 import io.yardmaster.query.pruning.PartitionScan;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,83 +60,54 @@ final class PartitionedStage {
 
   /**
    * Returns a stage that runs all {@code branches} with one call to each node. If there are
-   * several, each row ends with the index of its branch.
+   * several, each row starts with its partition's id.
    */
   Stage createStage(List<Branch> branches) {
-    Map<Long, List<PlanNode>> nodesByPartitionId = new HashMap<>();
-    for (int index = 0; index < branches.size(); index++) {
-      Branch branch = branches.get(index);
-      nodesByPartitionId.put(
-          branch.key().partitionId(),
-          branches.size() == 1 ? branch.nodes() : appendTag(branch.nodes(), index));
-    }
     return new Stage(
         Lists.transform(branches, Branch::scan),
         List.of(),
         Output.getDefaultInstance(),
-        (scan, _) -> createUnion(scan, nodesByPartitionId));
+        createPlanFactory(branches));
   }
 
   /** Returns the types of the rows of {@link #createStage}. */
   List<DataType> getStageTypes(int branchCount) {
-    return branchCount == 1 ? types : Types.concat(types, List.of(Types.INT));
+    return branchCount == 1 ? types : Types.concat(List.of(Types.BIGINT), types);
   }
 
-  /** Adds the rows of one batch of {@link #createStage} to the lists of their branches. */
-  void splitBatch(Batch batch, List<List<Batch>> batchesByBranch) {
-    if (batchesByBranch.size() == 1) {
-      batchesByBranch.getFirst().add(batch);
+  /** Adds the rows of one batch of {@link #createStage} to the lists of their partitions. */
+  void splitBatch(Batch batch, Map<Long, List<Batch>> batchesByPartitionId) {
+    if (batchesByPartitionId.size() == 1) {
+      Iterables.getOnlyElement(batchesByPartitionId.values()).add(batch);
       return;
     }
-    Vector tags = batch.getColumn(types.size());
-    Batch rows = Batch.createLazy(batch.getRowCount(), types.size(), batch::getColumn);
+    Vector tags = batch.getColumn(0);
+    Batch rows =
+        Batch.createLazy(batch.getRowCount(), types.size(), column -> batch.getColumn(column + 1));
     int start = 0;
     for (int end = 1; end <= batch.getRowCount(); end++) {
       if (end == batch.getRowCount() || tags.getLong(end) != tags.getLong(start)) {
-        batchesByBranch.get((int) tags.getLong(start)).add(rows.slice(start, end));
+        requireNonNull(batchesByPartitionId.get(tags.getLong(start))).add(rows.slice(start, end));
         start = end;
       }
     }
   }
 
-  private List<PlanNode> appendTag(List<PlanNode> nodes, long tag) {
-    List<Expr> columns = new ArrayList<>();
-    types.forEach(type -> columns.add(new Expr.ColumnReference(columns.size(), type)));
-    columns.add(new Expr.Constant(Types.INT, tag));
-    List<PlanNode> tagged = new ArrayList<>(nodes);
-    tagged.add(
-        PlanNode.newBuilder()
-            .addInputs(nodes.size() - 1)
-            .setProject(PlanNodes.encodeProject(columns))
-            .build());
-    return tagged;
-  }
-
-  private static Plan createUnion(NodeScan scan, Map<Long, List<PlanNode>> nodesByPartitionId) {
-    Plan.Builder plan = Plan.newBuilder();
-    PlanNode.Builder union =
-        PlanNode.newBuilder().setUnionAll(PlanNode.UnionAll.getDefaultInstance());
-    for (NodeScan share : scan.splitByPartition()) {
-      long partitionId = share.tablets().getFirst().getPartitionId();
-      int firstIndex = plan.getNodesCount();
-      for (PlanNode node : requireNonNull(nodesByPartitionId.get(partitionId))) {
-        plan.addNodes(
-            firstIndex == 0 ? node : relocateNode(node, firstIndex, plan.getScanReplicasCount()));
-      }
-      plan.addScanReplicas(share.toScanReplicas());
-      union.addInputs(plan.getNodesCount() - 1);
+  private Stage.PlanFactory createPlanFactory(List<Branch> branches) {
+    List<PlanNode> nodes = branches.getFirst().nodes();
+    if (branches.size() == 1) {
+      return (scan, _) ->
+          Plan.newBuilder().addAllNodes(nodes).addScanReplicas(scan.toScanReplicas()).build();
     }
-    return (union.getInputsCount() == 1 ? plan : plan.addNodes(union)).build();
-  }
-
-  private static PlanNode relocateNode(PlanNode node, int inputOffset, int replicasIndex) {
-    PlanNode.Builder relocated = node.toBuilder();
-    for (int index = 0; index < node.getInputsCount(); index++) {
-      relocated.setInputs(index, node.getInputs(index) + inputOffset);
-    }
-    if (node.hasScan()) {
-      relocated.setScan(node.getScan().toBuilder().setReplicasIndex(replicasIndex));
-    }
-    return relocated.build();
+    Stage.PlanFactory grouped =
+        Iterables.all(branches, branch -> branch.nodes().equals(nodes))
+            ? PartitionTagging.tryGroupByPartition(nodes)
+            : null;
+    return grouped != null
+        ? grouped
+        : PartitionTagging.unitePartitions(
+            branches.stream()
+                .collect(Collectors.toMap(branch -> branch.key().partitionId(), Branch::nodes)),
+            types);
   }
 }

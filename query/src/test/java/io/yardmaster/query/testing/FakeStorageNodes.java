@@ -260,7 +260,8 @@ public final class FakeStorageNodes implements StorageClient {
                       warehouse.readTablet(
                           replicas.getTabletIds(index),
                           replicas.getVersions(index),
-                          scan.getColumnsList()))
+                          scan.getColumnsList(),
+                          scan.getIncludePartitionId()))
               .iterator());
     }
 

@@ -54,7 +54,7 @@ public final class TestWarehouse {
   private static final ImmutableList<String> COLUMN_NAMES =
       ImmutableList.of("day", "id", "hub", "weight");
 
-  private record StoredRow(long version, Batch values) {}
+  private record StoredRow(long partitionId, long version, Batch values) {}
 
   private final Map<Long, List<StoredRow>> rowsByTabletId = new HashMap<>();
   private PSortedMap<Long, StorageNode> nodes = TreePMap.empty();
@@ -183,7 +183,7 @@ public final class TestWarehouse {
               : BucketHash.getBuckets(row.selectColumns(distributionColumns), bucketCount)[0];
       rowsByTabletId
           .computeIfAbsent(partition.layout().getTabletId(bucket), _ -> new ArrayList<>())
-          .add(new StoredRow(partition.visibleVersion() + 1, row));
+          .add(new StoredRow(partition.id(), partition.visibleVersion() + 1, row));
       rowCountsByPartitionId.merge(partition.id(), 1, Integer::sum);
     }
     rowCountsByPartitionId.forEach(
@@ -198,10 +198,18 @@ public final class TestWarehouse {
   }
 
   /** Returns the tablet's contents at {@code version}, one batch for each row. */
-  public Stream<Batch> readTablet(long tabletId, long version, List<Column> columns) {
+  public Stream<Batch> readTablet(
+      long tabletId, long version, List<Column> columns, boolean includePartitionId) {
     return rowsByTabletId.getOrDefault(tabletId, List.of()).stream()
         .filter(row -> row.version() <= version)
-        .map(row -> row.values().selectColumns(Lists.transform(columns, Column::getColumnId)));
+        .map(
+            row ->
+                row.values()
+                    .selectColumns(Lists.transform(columns, Column::getColumnId))
+                    .appendColumns(
+                        includePartitionId
+                            ? Batch.of(1, Vector.of(Types.BIGINT, row.partitionId()))
+                            : Batch.of(1)));
   }
 
   /**
@@ -220,7 +228,7 @@ public final class TestWarehouse {
           image.catalog().getTable(scan.tableId()).partitions().getEntries()) {
         Partition partition = image.getPartition(entry.id());
         for (Tablet tablet : partition.layout().getTablets()) {
-          readTablet(tablet.id(), partition.visibleVersion(), scan.columns())
+          readTablet(tablet.id(), partition.visibleVersion(), scan.columns(), false)
               .forEach(rows::appendAll);
         }
       }
