@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -248,6 +249,25 @@ class DistributedQueryExecutorTest {
     fixture.nodes.setBehaviorOfAll(Behavior.PAUSED);
 
     assertFails(() -> fixture.runQuery(scanTable(events)), ErrorCode.TIMEOUT, "timeout=300000ms");
+  }
+
+  @Test
+  void failsAtTheMemoryLimitAndReleasesItsMemory() {
+    ExecutorFixture limited =
+        new ExecutorFixture(warehouse, Settings.DEFAULTS.with(QuerySettings.MEMORY_PERCENT, "1"));
+    LogicalPlan rows = new LogicalPlan.Sort(scanTable(events), List.of(), 0, OptionalLong.empty());
+    LogicalPlan product =
+        Stream.of(rows, rows, rows)
+            .reduce(
+                (left, right) ->
+                    new LogicalPlan.Join(PlanNode.Join.Kind.INNER, left, right, List.of(), null, 1))
+            .orElseThrow();
+    LogicalPlan plan =
+        new LogicalPlan.Sort(
+            product, List.of(PlanNode.Sort.Key.getDefaultInstance()), 0, OptionalLong.empty());
+
+    assertFails(() -> limited.runQuery(plan), ErrorCode.MEMORY_LIMIT, "maxQueryMemoryBytes");
+    limited.assertNothingLeaked();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
@@ -141,6 +142,18 @@ class ResultCacheTest {
 
     assertThat(Stream.generate(() -> runAndCountScannedTablets(plan)).limit(3))
         .containsExactly(20, 20, 0);
+  }
+
+  @Test
+  void streamsAnOversizedResultAndDoesNotTryToCacheItAgain() {
+    LogicalPlan firstDays = scanTable(events, compareColumn(DAY, "less", 3));
+    LogicalPlan plan =
+        new LogicalPlan.Join(
+            PlanNode.Join.Kind.INNER, scanTable(events), firstDays, List.of(), null, 1);
+    int probeTabletCount = 8 * BUCKET_COUNT;
+
+    assertThat(runAndCountScannedTablets(plan)).isGreaterThan(2 * probeTabletCount);
+    assertThat(runAndCountScannedTablets(plan)).isEqualTo(probeTabletCount);
   }
 
   @Test
