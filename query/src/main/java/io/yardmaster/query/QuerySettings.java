@@ -36,8 +36,8 @@ public final class QuerySettings {
   public static final Setting<Long> RESULT_CACHE_BYTES =
       Setting.ofBytes(
           "query_result_cache_bytes",
-          "64MiB",
-          "The size of the cache of results by fragment, partition and version. 0 turns off the cache and the sharing of running scans.");
+          "256MiB",
+          "The size of the cache of results by fragment, partition and version; at most an eighth of the heap is used. 0 turns off the cache and the sharing of running scans.");
   public static final Setting<Boolean> HEDGING_ENABLED =
       Setting.ofBoolean(
           "query_hedging_enabled",

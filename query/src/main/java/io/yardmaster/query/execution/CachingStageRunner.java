@@ -1,36 +1,32 @@
 package io.yardmaster.query.execution;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.hash.HashCode;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.yardmaster.engine.operator.MemoryReservation;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.ExpressionCompiler;
+import io.yardmaster.engine.operator.FilterOperator;
 import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ProjectOperator;
 import io.yardmaster.engine.operator.UnionAllOperator;
-import io.yardmaster.engine.operator.ValuesOperator;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.query.dispatch.Stage;
-import io.yardmaster.query.execution.PartitionedStage.Branch;
+import io.yardmaster.query.plan.LiftedAggregate;
 import io.yardmaster.query.pruning.PartitionScan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Runs one stage without exchanges through the {@link ResultCache}.
  *
  * <p>Each partition is taken from the cache, awaited from a query that is scanning it, or claimed
- * and scanned. A query fulfills its own claims before it waits for others or for its client, so
- * queries cannot wait in a cycle. If a query gives up a claim, those that waited scan the partition
- * themselves: one query's failure or cancellation never fails another.
+ * and scanned; either as the exact fragment or as its {@link LiftedAggregate}. A query fulfills its
+ * own claims before it waits for others or for its client, so queries cannot wait in a cycle. If a
+ * query gives up a claim, those that waited scan the partition themselves: one query's failure or
+ * cancellation never fails another.
  */
 final class CachingStageRunner {
   /**
@@ -44,157 +40,125 @@ final class CachingStageRunner {
    */
   private static final long MAX_FIRST_RUN_ROW_COUNT = 100_000;
 
-  /** Bounds a node's plan. A wider stage fills the cache over several runs. */
-  private static final int MAX_CLAIM_COUNT = 32;
+  /**
+   * Grouping and returning this many more rows of each tablet costs about as much as another call.
+   */
+  private static final int LIFTED_ROWS_PER_CALL = 256;
 
-  private static final long MAX_PLAN_BYTES = 256 << 10;
-  private static final long MAX_RESULT_BYTES = 4 << 20;
+  private static final int MAX_MISSES_BEFORE_LIFTING = 4;
 
-  /** The nodes' rows are held decoded, and then once more combined. */
-  private static final int DECODED_BYTES_PER_BYTE = 4;
-
-  /** Starts a stage and returns its rows. */
-  interface StageOpener {
-    Operator openStage(Stage stage, List<DataType> types);
-  }
+  /** Every hit decodes and filters a whole lifted entry. */
+  private static final long MAX_LIFTED_BYTES = 512 << 10;
 
   private final ResultCache cache;
   private final FragmentTemplate template;
-  private final List<DataType> types;
-  private final PartitionedStage stage;
-  private final StageOpener opener;
-  private final Function<List<Batch>, Batch> combiner;
-  private final QueryControl control;
-  private final MemoryReservation memory;
-  private final List<Branch> claimedBranches = new ArrayList<>();
-  private final List<ResultCache.Claim> claims = new ArrayList<>();
-  private final List<PartitionScan> uncachedPartitions = new ArrayList<>();
+  private final List<PartitionScan> partitions;
+  private final AttemptResources resources;
+  private final CacheRequest exact;
+  private final IntList missingIndexes = new IntArrayList();
 
-  /** {@code combiner} merges the batches that several nodes returned for one partition. */
-  CachingStageRunner(
-      ResultCache cache,
-      FragmentTemplate template,
-      StageOpener opener,
-      Function<List<Batch>, Batch> combiner,
-      QueryControl control,
-      MemoryReservation memory) {
+  CachingStageRunner(ResultCache cache, FragmentTemplate template, AttemptResources resources) {
     this.cache = cache;
     this.template = template;
-    this.types = template.getTypes();
-    this.stage = new PartitionedStage(template, types);
-    this.opener = opener;
-    this.combiner = combiner;
-    this.control = control;
-    this.memory = memory;
+    this.partitions = template.getPartitions();
+    this.resources = resources;
+    this.exact = new CacheRequest(cache, template, resources);
   }
 
-  Operator run() {
-    List<PartitionScan> partitions = template.getPartitions();
-    HashCode fingerprint =
-        stage.createBranch(partitions.get(partitions.size() / 2)).key().fingerprint();
-    if (cache.isOversized(fingerprint)
-        || !(isLikelySmall(partitions) || cache.recordOccurrence(fingerprint))) {
-      cache.recordRequests(0, partitions.size());
-      return opener.openStage(template.createScanStage(partitions), types);
+  Operator openStage() {
+    if (!isLikelySmall()
+        && !cache.recordOccurrence(exact.getKey(partitions.size() / 2).fingerprint())) {
+      return scanPartitions(partitions);
     }
-    List<FoundRows> found = new ArrayList<>();
-    List<Batch> computedRows;
-    try {
-      partitions.forEach(partition -> lookUpPartition(partition, found));
-      computedRows = claims.isEmpty() ? List.of() : fulfillClaims(fingerprint);
-    } finally {
-      claims.forEach(ResultCache.Claim::abandon);
+    LiftedAggregate lifted = LiftedAggregate.tryLift(template.getRoot());
+    List<Operator> parts = new ArrayList<>(3);
+    if (lifted == null) {
+      computeExactEntries(_ -> false, () -> {});
+    } else {
+      parts.add(readLiftedEntries(lifted));
     }
-    List<ByteString> cachedRows = new ArrayList<>(found.size());
-    for (FoundRows entry : found) {
-      control
-          .awaitResult(entry.rows())
-          .ifPresentOrElse(cachedRows::add, () -> uncachedPartitions.add(entry.partition()));
+    parts.add(exact.awaitRows(missingIndexes));
+    if (!missingIndexes.isEmpty()) {
+      parts.addFirst(scanPartitions(missingIndexes.intStream().mapToObj(partitions::get).toList()));
     }
-    cache.recordRequests(cachedRows.size(), partitions.size() - cachedRows.size());
-    Operator available =
-        new ValuesOperator(
-            types,
-            Iterables.concat(computedRows, Lists.transform(cachedRows, this::decodeRows))
-                .iterator());
-    return uncachedPartitions.isEmpty()
-        ? available
-        : new UnionAllOperator(
-            types,
-            List.of(
-                opener.openStage(template.createScanStage(uncachedPartitions), types), available));
+    return parts.size() == 1 ? parts.getFirst() : new UnionAllOperator(template.getTypes(), parts);
   }
 
-  private record FoundRows(PartitionScan partition, CompletableFuture<Optional<ByteString>> rows) {}
+  private Operator scanPartitions(List<PartitionScan> selected) {
+    cache.recordRequests(0, selected.size());
+    return resources.createReader(
+        resources.startStage(template.createScanStage(selected)), template.getTypes());
+  }
 
-  private boolean isLikelySmall(List<PartitionScan> partitions) {
+  private boolean isLikelySmall() {
     return partitions.size() <= MAX_FIRST_RUN_PARTITION_COUNT
         && (template.reducesRows()
             || partitions.getFirst().buckets().size() == 1
             || PartitionScan.estimateRowCount(partitions) <= MAX_FIRST_RUN_ROW_COUNT);
   }
 
-  private void lookUpPartition(PartitionScan partition, List<FoundRows> found) {
-    Branch branch = stage.createBranch(partition);
-    CompletableFuture<Optional<ByteString>> rows =
-        cache.findRows(branch.key(), branch.getVersion());
-    if (rows == null && hasRoomForClaim()) {
-      ResultCache.Claim claim = cache.tryClaim(branch.key(), branch.getVersion());
-      if (claim != null) {
-        claims.add(claim);
-        claimedBranches.add(branch);
-        return;
-      }
-      rows = cache.findRows(branch.key(), branch.getVersion());
-    }
-    if (rows == null) {
-      uncachedPartitions.add(partition);
-    } else {
-      found.add(new FoundRows(partition, rows));
-    }
-  }
-
-  /** Each branch repeats the fragment, with the rows of its broadcasts. */
-  private boolean hasRoomForClaim() {
-    return claims.isEmpty()
-        || (claims.size() < MAX_CLAIM_COUNT
-            && (claims.size() + 1) * template.getEncodedBytes() <= MAX_PLAN_BYTES);
-  }
-
-  /** Returns the rows of the claimed partitions, or none if they are too many to cache. */
-  private List<Batch> fulfillClaims(HashCode fingerprint) {
-    Map<Long, List<Batch>> batchesByPartitionId = new LinkedHashMap<>();
-    claimedBranches.forEach(
-        branch -> batchesByPartitionId.put(branch.key().partitionId(), new ArrayList<>()));
-    try (Operator output =
-        opener.openStage(stage.createStage(claimedBranches), stage.getStageTypes(claims.size()))) {
-      long byteCount = 0;
-      for (Batch batch = output.readBatch(); batch != null; batch = output.readBatch()) {
-        byteCount += BatchCodec.getEncodedSize(batch);
-        if (byteCount > MAX_RESULT_BYTES) {
-          cache.markOversized(fingerprint);
-          claimedBranches.forEach(branch -> uncachedPartitions.add(branch.scan()));
-          memory.release();
-          return List.of();
+  /**
+   * Offers each miss to {@code otherTaker} first, and runs {@code otherScan} beside its own scan.
+   */
+  private void computeExactEntries(IntPredicate otherTaker, Runnable otherScan) {
+    try (exact) {
+      for (int index = 0; index < partitions.size(); index++) {
+        if (!exact.tryFind(index) && !otherTaker.test(index) && !exact.tryClaim(index)) {
+          missingIndexes.add(index);
         }
-        memory.resize(DECODED_BYTES_PER_BYTE * byteCount);
-        stage.splitBatch(batch, batchesByPartitionId);
       }
+      exact.startScan();
+      otherScan.run();
+      exact.finishScan();
     }
-    List<Batch> results = new ArrayList<>(claims.size());
-    for (List<Batch> batches : batchesByPartitionId.values()) {
-      Batch rows = combiner.apply(batches);
-      claims.get(results.size()).fulfill(BatchCodec.encode(rows).toByteString());
-      results.add(rows);
-    }
-    return results;
   }
 
-  private Batch decodeRows(ByteString rows) {
+  private Operator readLiftedEntries(LiftedAggregate lifted) {
+    CacheRequest request = new CacheRequest(cache, template.withRoot(lifted.plan()), resources);
+    try (request) {
+      computeExactEntries(
+          index ->
+              request.tryFind(index)
+                  || (isLiftingWorthwhile(request, index) && request.tryClaim(index)),
+          () -> scanLifted(request));
+    }
+    Operator rows = request.awaitRows(missingIndexes);
+    List<DataType> types = rows.getTypes();
+    List<Expr> originalColumns =
+        IntStream.range(lifted.liftedColumnCount(), types.size())
+            .<Expr>mapToObj(column -> new Expr.ColumnReference(column, types.get(column)))
+            .toList();
+    ExpressionCompiler compiler = resources.getCompiler();
+    return new ProjectOperator(
+        new FilterOperator(rows, compiler.compileFilter(lifted.predicate(), types)),
+        originalColumns,
+        compiler);
+  }
+
+  /** Lifts once the exact scans of this version have cost about as much as the lifted one adds. */
+  private boolean isLiftingWorthwhile(CacheRequest request, int index) {
+    PartitionScan partition = partitions.get(index);
+    long requiredMissCount =
+        Math.min(
+            MAX_MISSES_BEFORE_LIFTING, partition.estimateRowsPerTablet() / LIFTED_ROWS_PER_CALL);
+    return requiredMissCount == 0
+        || cache.countMiss(request.getKey(index), partition.partition().visibleVersion())
+            > requiredMissCount;
+  }
+
+  private static void scanLifted(CacheRequest request) {
     try {
-      return BatchCodec.decode(ColumnBatch.parseFrom(rows), types);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("A cached result is not a ColumnBatch", e);
+      request.startScan();
+      request.finishScan();
+      request.markLargeResultsUncacheable(MAX_LIFTED_BYTES);
+    } catch (EngineException | YardmasterException e) {
+      // Rows that the query does not ask for may overflow or fill the memory, which is no error.
+      if (e instanceof YardmasterException failure
+          && failure.getCode() != ErrorCode.EVALUATION_ERROR
+          && failure.getCode() != ErrorCode.MEMORY_LIMIT) {
+        throw e;
+      }
+      request.markClaimsUncacheable();
     }
   }
 }

@@ -50,7 +50,9 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             Runtime.getRuntime().maxMemory() / 100 * settings.get(QuerySettings.MEMORY_PERCENT));
     Gauge.builder("yardmaster.query.memory.bytes", memory::getReservedBytes)
         .register(meterRegistry);
-    long cacheBytes = settings.get(QuerySettings.RESULT_CACHE_BYTES);
+    long cacheBytes =
+        Math.min(
+            settings.get(QuerySettings.RESULT_CACHE_BYTES), Runtime.getRuntime().maxMemory() / 8);
     services =
         new ExecutionServices(
             eventLoop,

@@ -37,8 +37,16 @@ final class FragmentTemplate implements Stage.PlanFactory {
     return physicalNodes;
   }
 
+  PhysicalPlan getRoot() {
+    return physicalNodes.getLast();
+  }
+
+  FragmentTemplate withRoot(PhysicalPlan root) {
+    return new FragmentTemplate(root, broadcastRows);
+  }
+
   List<DataType> getTypes() {
-    return physicalNodes.getLast().getTypes();
+    return getRoot().getTypes();
   }
 
   List<PartitionScan> getPartitions() {

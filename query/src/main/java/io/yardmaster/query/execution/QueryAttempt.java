@@ -2,7 +2,6 @@ package io.yardmaster.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.plan.PlanNodeOperator;
@@ -10,7 +9,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,12 +21,11 @@ final class QueryAttempt implements AutoCloseable {
   private final ExecutionServices services;
   private final PhysicalPlan plan;
   private final QueryControl control;
-  private final MemoryPool memory;
-  private final LocalOperatorFactory operatorFactory;
+  private final AttemptResources resources;
   private final StageLauncher launcher;
   private final ExecutionProfile profile = new ExecutionProfile();
   private final List<Operator> operators = new ArrayList<>();
-  private final List<MemoryReservation> reservations = new ArrayList<>();
+
   private final Queue<Batch> bufferedBatches = new ArrayDeque<>(2);
   private @Nullable Operator root;
   private boolean canRestart = true;
@@ -37,11 +34,8 @@ final class QueryAttempt implements AutoCloseable {
     this.services = services;
     this.plan = plan;
     this.control = query.control();
-    this.memory = services.memory().createQueryPool();
-    this.operatorFactory = new LocalOperatorFactory(services.compiler(), control::checkRunning);
-    this.launcher =
-        new StageLauncher(
-            services.dispatcher(), query, operatorFactory, profile, this::createReservation);
+    this.resources = new AttemptResources(services, query);
+    this.launcher = new StageLauncher(resources, query.resultCache(), profile);
   }
 
   /**
@@ -74,7 +68,7 @@ final class QueryAttempt implements AutoCloseable {
   @Override
   public void close() {
     operators.forEach(Operator::close);
-    reservations.forEach(MemoryReservation::release);
+    resources.releaseMemory();
   }
 
   private @Nullable Batch computeBatch() {
@@ -95,7 +89,7 @@ final class QueryAttempt implements AutoCloseable {
   }
 
   private PlanNode.Values computeRows(PhysicalPlan.Broadcast broadcast) {
-    MemoryReservation reservation = createReservation();
+    MemoryReservation reservation = resources.createReservation();
     Operator input = createOperator(broadcast.input());
     PlanNode.Values.Builder values = PlanNode.Values.newBuilder().addAllTypes(input.getTypes());
     long byteCount = 0;
@@ -112,18 +106,20 @@ final class QueryAttempt implements AutoCloseable {
   }
 
   private PlanNodeOperator createOperator(PhysicalPlan node) {
-    MemoryReservation reservation = createReservation();
+    MemoryReservation reservation = resources.createReservation();
     List<PlanNodeOperator> inputs = new ArrayList<>();
     Operator operator =
         switch (node) {
           case PhysicalPlan.Operation operation -> {
             operation.inputs().forEach(input -> inputs.add(createOperator(input)));
-            yield operatorFactory.createOperator(operation.operator(), inputs, reservation);
+            yield resources
+                .getOperatorFactory()
+                .createOperator(operation.operator(), inputs, reservation);
           }
           case PhysicalPlan.Gather gather ->
               new GatherOperator(
                   gather.getTypes(),
-                  () -> launcher.openStage(gather, reservation),
+                  () -> launcher.openStage(gather),
                   byteCount -> checkGatheredBytes(gather, byteCount));
           case PhysicalPlan.TableScan _, PhysicalPlan.Broadcast _, PhysicalPlan.Exchange _ ->
               throw new IllegalArgumentException(
@@ -141,10 +137,5 @@ final class QueryAttempt implements AutoCloseable {
     if (byteCount > services.maxGatherBytes() && gather.assumedSmall() != null && canRestart) {
       throw new LargeInputException(gather.assumedSmall());
     }
-  }
-
-  private MemoryReservation createReservation() {
-    reservations.add(memory.createReservation());
-    return reservations.getLast();
   }
 }

@@ -9,7 +9,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +36,12 @@ final class ResultCache {
   /** {@code rows} completes without a value if the query that was computing them gave up. */
   private record Entry(long version, CompletableFuture<Optional<ByteString>> rows, int byteCount) {}
 
-  private enum History {
-    SEEN,
-    OVERSIZED
-  }
+  private record Misses(long version, int count) {}
 
   private final Cache<Key, Entry> entries;
-  private final Cache<HashCode, History> historyByFingerprint;
+  private final Set<HashCode> seenFingerprints;
+  private final Set<Key> uncacheableKeys;
+  private final Map<Key, Misses> missesByKey;
   private final Counter hitCounter;
   private final Counter missCounter;
   private final Counter sharedCounter;
@@ -77,13 +79,9 @@ final class ResultCache {
             .maximumWeight(capacityBytes)
             .<Key, Entry>weigher((_, entry) -> ENTRY_OVERHEAD_BYTES + entry.byteCount())
             .build();
-    historyByFingerprint =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .ticker(clock::nanoTime)
-            .maximumSize(MAX_HISTORY_SIZE)
-            .expireAfterWrite(HISTORY_RETENTION)
-            .build();
+    seenFingerprints = Collections.newSetFromMap(createHistory(clock));
+    uncacheableKeys = Collections.newSetFromMap(createHistory(clock));
+    missesByKey = createHistory(clock);
     hitCounter = meterRegistry.counter("yardmaster.query.result_cache.requests", "result", "hit");
     missCounter = meterRegistry.counter("yardmaster.query.result_cache.requests", "result", "miss");
     sharedCounter = meterRegistry.counter("yardmaster.query.result_cache.shared");
@@ -105,8 +103,11 @@ final class ResultCache {
     return entry.rows();
   }
 
-  /** Returns null if the key has an entry of this version or a later one. */
+  /** Returns null if the key is uncacheable, or has an entry of this version or a later one. */
   @Nullable Claim tryClaim(Key key, long version) {
+    if (uncacheableKeys.contains(key)) {
+      return null;
+    }
     Entry pending = new Entry(version, new CompletableFuture<>(), 0);
     Entry current =
         entries.asMap().merge(key, pending, (old, _) -> old.version() < version ? pending : old);
@@ -121,14 +122,31 @@ final class ResultCache {
 
   /** Remembers a stage, and returns whether it was already known. */
   boolean recordOccurrence(HashCode fingerprint) {
-    return historyByFingerprint.asMap().putIfAbsent(fingerprint, History.SEEN) != null;
+    return !seenFingerprints.add(fingerprint);
   }
 
-  void markOversized(HashCode fingerprint) {
-    historyByFingerprint.put(fingerprint, History.OVERSIZED);
+  /** Returns how many queries have missed this version of the key, including this one. */
+  int countMiss(Key key, long version) {
+    return missesByKey
+        .merge(
+            key,
+            new Misses(version, 1),
+            (old, first) -> old.version() == version ? new Misses(version, old.count() + 1) : first)
+        .count();
   }
 
-  boolean isOversized(HashCode fingerprint) {
-    return historyByFingerprint.getIfPresent(fingerprint) == History.OVERSIZED;
+  /** Refuses claims of the key for a while. An existing entry stays. */
+  void markUncacheable(Key key) {
+    uncacheableKeys.add(key);
+  }
+
+  private static <K, V> Map<K, V> createHistory(EventLoop clock) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .ticker(clock::nanoTime)
+        .maximumSize(MAX_HISTORY_SIZE)
+        .expireAfterWrite(HISTORY_RETENTION)
+        .<K, V>build()
+        .asMap();
   }
 }

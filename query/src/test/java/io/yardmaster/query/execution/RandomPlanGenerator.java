@@ -41,7 +41,8 @@ final class RandomPlanGenerator {
               generateEstimate());
       case 1 -> generateFilter(generatePlan(depth - 1));
       case 2 -> generateProject(generatePlan(depth - 1));
-      case 3, 4 -> generateAggregate(generatePlan(depth - 1));
+      case 3 -> generateAggregate(generatePlan(depth - 1));
+      case 4 -> generateDashboardPanel();
       case 5 ->
           generateAggregate(
               generateProject(generateJoin(generatePlan(depth - 1), generatePlan(0))));
@@ -51,6 +52,22 @@ final class RandomPlanGenerator {
           new LogicalPlan.UnionAll(
               List.of(generateProject(generatePlan(depth - 1)), generateProject(generatePlan(0))));
     };
+  }
+
+  private LogicalPlan generateDashboardPanel() {
+    Expr[] conjuncts =
+        Stream.generate(
+                () ->
+                    random.nextInt(3) == 0
+                        ? generatePredicate(3, 0)
+                        : Plans.compareColumn(random.nextInt(4), "equal", random.nextInt(9)))
+            .limit(random.nextInt(1, 3))
+            .toArray(Expr[]::new);
+    LogicalPlan input = Plans.scanTable(pickOne(tables), conjuncts);
+    while (random.nextBoolean()) {
+      input = random.nextInt(3) == 0 ? generateFilter(input) : generateProject(input);
+    }
+    return generateAggregate(input);
   }
 
   private Expr generatePredicate(int columnCount, int depth) {

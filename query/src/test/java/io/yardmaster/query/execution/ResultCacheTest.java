@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.PartitionKey;
@@ -22,11 +23,13 @@ import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
+import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,6 +157,27 @@ class ResultCacheTest {
 
     assertThat(runAndCountScannedTablets(plan)).isGreaterThan(2 * probeTabletCount);
     assertThat(runAndCountScannedTablets(plan)).isEqualTo(probeTabletCount);
+  }
+
+  @Test
+  void servesEveryValueOfAnEqualityFilterFromOneScan() {
+    LongFunction<LogicalPlan> panel =
+        hub -> sumWeights(scanTable(events, compareColumn(HUB, "equal", hub)), DAY);
+
+    assertThat(LongStream.of(1, 2, 3, 99).mapToObj(panel).map(this::runAndCountScannedTablets))
+        .containsExactly(8 * BUCKET_COUNT, 0, 0, 0);
+  }
+
+  @Test
+  void ignoresAnOverflowInRowsThatTheFilterExcludes() {
+    Expr product =
+        Plans.createCall("multiply", Plans.createColumn(HUB), Plans.createConstant(Long.MAX_VALUE));
+    LogicalPlan rows =
+        new LogicalPlan.Project(
+            scanTable(events, compareColumn(HUB, "equal", 1)), List.of(product));
+
+    assertThat(fixture.runQuery(new LogicalPlan.Aggregate(rows, List.of(0), List.of(), 1)))
+        .containsExactly("[" + Long.MAX_VALUE + "]");
   }
 
   @Test
