@@ -21,6 +21,16 @@ public final class IngestSettings {
           "load_precommit_timeout",
           "1h",
           "Time after which a pre-committed two-phase load is aborted.");
+  public static final Setting<Long> MAX_LOAD_MEMORY =
+      Setting.ofBytes(
+          "max_load_memory",
+          "0",
+          "Memory for all loads in progress, beyond which loads are refused. 0 is a quarter of the heap.");
+  public static final Setting<Duration> MAX_LOAD_QUEUE_DELAY =
+      Setting.ofDuration(
+          "max_load_queue_delay",
+          "5s",
+          "Time that loads into a partition may wait for a transaction before new ones are refused.");
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
           "max_automatic_partitions",
@@ -33,6 +43,8 @@ public final class IngestSettings {
           LOAD_COMMIT_TIMEOUT,
           LOAD_PUBLISH_TIMEOUT,
           LOAD_PRECOMMIT_TIMEOUT,
+          MAX_LOAD_MEMORY,
+          MAX_LOAD_QUEUE_DELAY,
           MAX_AUTOMATIC_PARTITIONS);
 
   private IngestSettings() {}

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * the replicas chunk by chunk in its own transaction, so its memory does not depend on its size.
  */
 public final class Load implements AutoCloseable {
-  private static final long CHUNK_BYTES = 2 << 20;
+  private static final long CHUNK_BYTES = 1 << 20;
+  private static final long FIXED_MEMORY_BYTES = 4 * 1024;
+
+  /** The parser's batch, the buffer, and the encoded chunks that replicas have not yet taken. */
+  private static final long STREAMING_MEMORY_BYTES = 8 * CHUNK_BYTES;
 
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
@@ -38,6 +42,7 @@ public final class Load implements AutoCloseable {
   private final PartitionRouter router;
   private final TransactionContext context;
   private final LoadCommitter committer;
+  private final LoadAdmission.Reservation reservation;
   private final EndListener endListener;
   private final long startNanos;
   private final RowBuffer buffer;
@@ -51,6 +56,7 @@ public final class Load implements AutoCloseable {
       PartitionRouter router,
       TransactionContext context,
       LoadCommitter committer,
+      LoadAdmission.Reservation reservation,
       EndListener endListener) {
     this.request = request;
     this.label = label;
@@ -58,6 +64,7 @@ public final class Load implements AutoCloseable {
     this.router = router;
     this.context = context;
     this.committer = committer;
+    this.reservation = reservation;
     this.endListener = endListener;
     startNanos = context.loop().nanoTime();
     buffer = new RowBuffer(converter.getSchema());
@@ -87,6 +94,11 @@ public final class Load implements AutoCloseable {
               });
       appendConvertedRows(convertRows(slice, selection), selection);
     }
+  }
+
+  /** Reserves memory for the input read so far, or throws {@code OVERLOADED}. */
+  public void reserveMemory(long inputBytes) {
+    reservation.growTo(estimateMemory(inputBytes));
   }
 
   /** The first half of {@link #appendRows}: returns the written columns, in the table's order. */
@@ -127,6 +139,11 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /** Rows exist as text, as converted columns, in the buffer, and encoded. */
+  static long estimateMemory(long rowBytes) {
+    return Math.min(FIXED_MEMORY_BYTES + 4 * rowBytes, STREAMING_MEMORY_BYTES);
+  }
+
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
     ended = true;
     return result.whenComplete(endListener::handleEnd);
@@ -146,6 +163,7 @@ public final class Load implements AutoCloseable {
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }
     buffer.appendRows(partitionId, rows);
+    reserveMemory(stream == null ? buffer.getByteCount() : STREAMING_MEMORY_BYTES);
   }
 
   private long createDeadline() {

@@ -2,14 +2,19 @@ package io.yardmaster.ingest;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.common.EventLoop;
+import io.yardmaster.ingest.budget.VersionBudget;
+import io.yardmaster.ingest.group.GroupCommitter;
+import io.yardmaster.ingest.group.LoadGatherer;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
-import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
@@ -29,8 +34,14 @@ import java.util.random.RandomGenerator;
  * never will (S5); {@code CONFLICT} means that one of its read versions is outdated.
  */
 public final class LoadService {
+  /** A larger load would delay its group, and a version of its own costs little per row. */
+  private static final long MAX_GROUPED_LOAD_BYTES = 512 * 1024;
+
   private final TransactionContext context;
-  private final LoadCommitter committer;
+  private final LoadAdmission admission;
+  private final DirectCommitter directCommitter;
+  private final GroupCommitter groupCommitter;
+  private final LoadGatherer gatherer;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
   private final LoadMetrics metrics;
@@ -39,8 +50,17 @@ public final class LoadService {
   /** {@code random} must be seeded differently in each process. */
   public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
     this.random = new Random(random.nextLong());
-    context = new TransactionContext(cluster, loop);
-    committer = new DirectCommitter(context);
+    long maxLoadMemory = cluster.settings().get(IngestSettings.MAX_LOAD_MEMORY);
+    admission =
+        new LoadAdmission(maxLoadMemory > 0 ? maxLoadMemory : Runtime.getRuntime().maxMemory() / 4);
+    Gauge.builder("yardmaster.load.reserved", admission::getReservedBytes)
+        .baseUnit("bytes")
+        .register(cluster.meterRegistry());
+    VersionBudget budget = new VersionBudget(cluster, loop);
+    context = new TransactionContext(cluster, loop, budget);
+    directCommitter = new DirectCommitter(context);
+    groupCommitter = new GroupCommitter(context, budget);
+    gatherer = new LoadGatherer(context, groupCommitter, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -53,6 +73,8 @@ public final class LoadService {
     RowConverter converter = new RowConverter(request, now);
     PartitionRouter router = new PartitionRouter(request, converter.getSchema(), partitionCreator);
     LabelKey label = new LabelKey(request.table().databaseId(), request.label());
+    LoadAdmission.Reservation reservation =
+        admission.openReservation(request.table().id(), request.user());
     activeLabels.add(label);
     long startNanos = context.loop().nanoTime();
     return new Load(
@@ -61,9 +83,11 @@ public final class LoadService {
         converter,
         router,
         context,
-        committer,
+        this::commitBufferedLoad,
+        reservation,
         (result, failure) -> {
           activeLabels.remove(label);
+          reservation.release();
           metrics.recordLoad(context.loop().nanoTime() - startNanos, result, failure);
         });
   }
@@ -72,18 +96,33 @@ public final class LoadService {
   public CompletableFuture<LoadResult> deleteRows(
       LoadRequest request, List<Long> partitionIds, DeletePredicate predicate) {
     WriteSchema schema = WriteSchema.ofAllColumns(request.table());
-    return new DirectCommitter(context)
-        .commitChunk(
-            schema,
-            new Chunk.Deletion(partitionIds, predicate),
-            createLabel(request),
-            request.commitOptions(),
-            context.createDeadline(request.timeout()));
+    return directCommitter.commitChunk(
+        schema,
+        new Chunk.Deletion(partitionIds, predicate),
+        createLabel(request),
+        request.commitOptions(),
+        context.createDeadline(request.timeout()));
   }
 
   /** Returns whether this coordinator is receiving or committing a load with the label. */
   public boolean isLabelActive(long databaseId, String label) {
     return activeLabels.contains(new LabelKey(databaseId, label));
+  }
+
+  private CompletableFuture<LoadResult> commitBufferedLoad(BufferedLoad load) {
+    boolean canShareTransaction =
+        load.options().equals(CommitOptions.UNCONDITIONAL)
+            && !load.getPartitionIds().isEmpty()
+            && load.rows().byteCount() <= MAX_GROUPED_LOAD_BYTES;
+    return (canShareTransaction ? gatherer : directCommitter).commitLoad(load);
+  }
+
+  /** The sender has applied the limit per user, so here each table stands for a user too. */
+  private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {
+    long tableId = load.schema().tableId();
+    LoadAdmission.Reservation reservation = admission.openReservation(tableId, "table:" + tableId);
+    reservation.growTo(Load.estimateMemory(load.rows().byteCount()));
+    return groupCommitter.commitLoad(load).whenComplete((_, _) -> reservation.release());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -1,7 +1,6 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.io.CountingInputStream;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -19,11 +18,13 @@ import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,22 +106,26 @@ public record StreamLoader(
           return earlierResult.get();
         }
         RowBatcher batcher = new RowBatcher(mapping, load, options, report);
-        readRows(options, mapping.getFields(), batcher);
+        readRows(options, mapping.getFields(), batcher, load);
         batcher.finishRows();
         readMillis = stopwatch.elapsed().toMillis() - beginMillis;
         return load.commit();
       }
     }
 
-    private void readRows(StreamLoadOptions options, InputFields fields, RowConsumer consumer)
+    private void readRows(
+        StreamLoadOptions options, InputFields fields, RowConsumer consumer, Load load)
         throws IOException {
       request.bodyTimeoutSetter().accept(options.timeout());
-      CountingInputStream input =
-          new CountingInputStream(options.compression().decompressStream(request.body()));
-      try (input) {
+      try (InputStream input =
+          new ProxyInputStream(options.compression().decompressStream(request.body())) {
+            @Override
+            protected void afterRead(int readBytes) {
+              byteCount += Math.max(0, readBytes);
+              load.reserveMemory(byteCount);
+            }
+          }) {
         options.format().readRows(input, fields, consumer);
-      } finally {
-        byteCount = input.getCount();
       }
     }
 

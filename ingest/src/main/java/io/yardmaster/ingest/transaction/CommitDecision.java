@@ -31,6 +31,11 @@ public final class CommitDecision {
             : context.awaitResult(status.getTxnId(), status.getState(), /* duplicate= */ false);
   }
 
+  /** Returns the result of all loads, unless the transaction was aborted. */
+  public Optional<CompletableFuture<LoadResult>> findSharedResult() {
+    return Optional.ofNullable(sharedResult);
+  }
+
   /** Returns the load's result, unless the transaction was aborted and its label is still free. */
   public Optional<CompletableFuture<LoadResult>> findResult(LoadLabel label) {
     if (sharedResult != null) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One txn_id from its allocation to the journal's decision. A failure before the commit is sent
  * aborts it; after that only the journal can decide (S5).
  */
-final class LoadTransaction {
+public final class LoadTransaction {
   /** A commit that is sent just before its deadline would end as an unknown outcome. */
   private static final Duration MIN_COMMIT_TIMEOUT = Duration.ofSeconds(1);
 
@@ -46,6 +46,24 @@ final class LoadTransaction {
         .master()
         .allocateTxnId()
         .thenApplyAsync(txnId -> new LoadTransaction(context, schema, txnId), context.loop());
+  }
+
+  /** Commits the rows of several loads in one new transaction. Never throws. */
+  public static CompletableFuture<CommitDecision> commitRows(
+      TransactionContext context,
+      WriteSchema schema,
+      PartitionedRows rows,
+      List<LoadLabel> labels,
+      long deadlineNanos) {
+    return begin(context, schema)
+        .thenCompose(
+            transaction ->
+                transaction.commit(
+                    Chunk.Rows.encode(
+                        schema, rows, context.getImage(), labels.getFirst().getAttemptId()),
+                    labels,
+                    CommitOptions.UNCONDITIONAL,
+                    deadlineNanos));
   }
 
   /** Writes a chunk other than the last. */

@@ -184,7 +184,8 @@ final class NodeWriter {
     listener.handleProgress(replicaFailed || failure != null);
   }
 
-  private static void recordResult(ReplicaWrite replica, ReplicaResult result) {
+  private void recordResult(ReplicaWrite replica, ReplicaResult result) {
+    context.observer().observeReplica(replica.partitionId, nodeId, result);
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;
     } else if (replica.failure == null) {

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class TabletWrite {
   /** One replica's rowset. */
   static final class ReplicaWrite {
+    final long partitionId;
     final long nodeId;
     final long replicaId;
     int acknowledgedItemCount;
     @Nullable YardmasterException failure;
 
-    ReplicaWrite(long nodeId, long replicaId) {
+    ReplicaWrite(long partitionId, long nodeId, long replicaId) {
+      this.partitionId = partitionId;
       this.nodeId = nodeId;
       this.replicaId = replicaId;
     }
@@ -41,7 +43,8 @@ final class TabletWrite {
     partitionId = partition.id();
     layout = partition.layout();
     for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
-      ReplicaWrite replica = new ReplicaWrite(layout.getNodeId(slot), layout.getReplicaId(slot));
+      ReplicaWrite replica =
+          new ReplicaWrite(partitionId, layout.getNodeId(slot), layout.getReplicaId(slot));
       if (!layout.isWritable(slot)) {
         replica.failure =
             new YardmasterException(ErrorCode.REPLICA_UNAVAILABLE, "the replica is quarantined");

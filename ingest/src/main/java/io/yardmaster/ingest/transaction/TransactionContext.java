@@ -23,16 +23,18 @@ public record TransactionContext(
     ClusterContext cluster,
     EventLoop loop,
     PartitionGuard guard,
+    RowsetObserver observer,
     AtomicLong backgroundBytes,
     Duration commitTimeout,
     Duration publishTimeout,
     Duration precommitTimeout) {
 
-  public TransactionContext(ClusterContext cluster, EventLoop loop) {
+  public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
     this(
         cluster,
         loop,
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
+        observer,
         new AtomicLong(),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),

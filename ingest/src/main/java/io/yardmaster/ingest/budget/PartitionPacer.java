@@ -1,0 +1,93 @@
+package io.yardmaster.ingest.budget;
+
+import io.yardmaster.protocol.ReplicaResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Holds one partition to the rate at which a single replica merges. The interval between versions
+ * grows exponentially with the rowset count, so the count settles where the two rates are equal: at
+ * about 80 for 16 merged rowsets a second, and at about 130 for 2.
+ */
+final class PartitionPacer {
+  private static final double UNPACED_LEVEL = 32;
+  private static final double LEVEL_PER_DOUBLING = 16;
+  private static final double BASE_INTERVAL_SECONDS = 0.008;
+
+  /** A node's max_rowset_count, once a refusal has revealed it, counts as at least this level. */
+  private static final double LEVEL_AT_ROWSET_LIMIT = 200;
+
+  /** One slow replica of three affects the pace only as it nears the default rowset limit. */
+  private static final double SINGLE_REPLICA_WEIGHT = 0.2;
+
+  /** Counts drop in steps, as merges end. The level follows slowly, which keeps the pace even. */
+  private static final double LEVEL_DECAY_SECONDS = 4;
+
+  /** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
+  private static final int MAX_VERSION_LAG = 32;
+
+  private static final long CURRENT_REPLY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Long2ObjectMap<ReplicaHistory> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  private double level;
+  private long versionNanos;
+
+  PartitionPacer(long nowNanos) {
+    versionNanos = nowNanos - RETENTION_NANOS;
+  }
+
+  void recordReply(long nodeId, ReplicaResult result, long nowNanos) {
+    replicas
+        .computeIfAbsent(result.getReplicaId(), (long _) -> new ReplicaHistory(nodeId))
+        .recordReply(result.getContiguousVersion(), result.getRowsetCount(), nowNanos);
+  }
+
+  /** Derives the next interval from the replies to a write that started at {@code startNanos}. */
+  void recordVersion(long startNanos, int rowsetLimit) {
+    List<ReplicaHistory> current =
+        replicas.values().stream()
+            .filter(replica -> startNanos - replica.getUpdateNanos() < CURRENT_REPLY_NANOS)
+            .toList();
+    long newestVersion = current.stream().mapToLong(ReplicaHistory::getVersion).max().orElse(0);
+    IntSummaryStatistics counts =
+        current.stream()
+            .filter(replica -> newestVersion - replica.getVersion() <= MAX_VERSION_LAG)
+            .mapToInt(ReplicaHistory::getRowsetCount)
+            .summaryStatistics();
+    double observedLevel =
+        Math.max(counts.getAverage(), SINGLE_REPLICA_WEIGHT * counts.getMax())
+            * Math.max(1, LEVEL_AT_ROWSET_LIMIT / rowsetLimit);
+    double decay = Math.exp((versionNanos - startNanos) / 1e9 / LEVEL_DECAY_SECONDS);
+    level = observedLevel + Math.max(0, level - observedLevel) * decay;
+    versionNanos = startNanos;
+  }
+
+  /** Returns when the write of the last version started. */
+  long getVersionNanos() {
+    return versionNanos;
+  }
+
+  double getIntervalSeconds() {
+    return BASE_INTERVAL_SECONDS
+        * (Math.pow(2, Math.max(0, level - UNPACED_LEVEL) / LEVEL_PER_DOUBLING) - 1);
+  }
+
+  /** Returns the nodes that have left a replica unmerged, by replies since {@code sinceNanos}. */
+  LongStream findStarvingNodeIds(long sinceNanos) {
+    return replicas.values().stream()
+        .filter(replica -> replica.isStarved() && replica.getUpdateNanos() - sinceNanos >= 0)
+        .mapToLong(ReplicaHistory::getNodeId)
+        .distinct();
+  }
+
+  /** Forgets the replicas that are no longer written, and returns whether none is left. */
+  boolean expireReplicas(long nowNanos) {
+    replicas.values().removeIf(replica -> nowNanos - replica.getUpdateNanos() > RETENTION_NANOS);
+    return replicas.isEmpty();
+  }
+}

@@ -1,0 +1,69 @@
+package io.yardmaster.ingest.budget;
+
+import java.time.Duration;
+
+/**
+ * What write replies reveal of one replica's compaction.
+ *
+ * <p>A count alone does not show whether the node is behind, because size-tiered merging leaves a
+ * healthy replica with anything from 2 to 30 rowsets. Merges do: {@code contiguous_version -
+ * rowset_count} rises only through them.
+ */
+final class ReplicaHistory {
+  /** So many new rowsets form a tier even if their sizes vary widely. */
+  private static final int MERGEABLE_VERSION_COUNT = 10;
+
+  /** Covers the delay of the compaction limit, and the merge itself. */
+  private static final long MERGE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The difference also moves a little with the number of staged rowsets. */
+  private static final int MIN_DETECTED_MERGE = 3;
+
+  private final long nodeId;
+  private int rowsetCount;
+  private long version;
+  private long updateNanos;
+  private long mergedCount = Long.MIN_VALUE;
+  private long versionAtLastMerge;
+  private boolean mergeable;
+  private long mergeableNanos;
+
+  ReplicaHistory(long nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  void recordReply(long contiguousVersion, int newRowsetCount, long nowNanos) {
+    rowsetCount = newRowsetCount;
+    version = contiguousVersion;
+    updateNanos = nowNanos;
+    if (version - rowsetCount - MIN_DETECTED_MERGE >= mergedCount) {
+      mergedCount = version - rowsetCount;
+      versionAtLastMerge = version;
+      mergeable = false;
+    } else if (!mergeable && version - versionAtLastMerge >= MERGEABLE_VERSION_COUNT) {
+      mergeable = true;
+      mergeableNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether a merge that an idle node would have finished is still outstanding. */
+  boolean isStarved() {
+    return mergeable && updateNanos - mergeableNanos > MERGE_TIMEOUT_NANOS;
+  }
+
+  long getNodeId() {
+    return nodeId;
+  }
+
+  int getRowsetCount() {
+    return rowsetCount;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  long getUpdateNanos() {
+    return updateNanos;
+  }
+}

@@ -1,0 +1,128 @@
+package io.yardmaster.ingest.budget;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import io.micrometer.core.instrument.Gauge;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.ingest.transaction.RowsetObserver;
+import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * Tells a group of loads when it may leave. Rule P6 has two limits, and each has its own feedback
+ * loop: {@link PartitionPacer} for a replica's merge rate, {@link NodeThrottle} for a node's. While
+ * compaction keeps up, neither delays anything.
+ */
+public final class VersionBudget implements RowsetObserver {
+  /** The longest wait that either loop imposes. */
+  static final double MAX_INTERVAL_SECONDS = 4;
+
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
+  private static final long EVIDENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Rowset sizes can delay the merge of one partition; several at once mean a saturated node. */
+  private static final int MIN_STARVED_PARTITIONS = 3;
+
+  private final MetadataView metadata;
+  private final EventLoop loop;
+  private final SharedNodeBudgets nodeBudgets;
+  private final Long2ObjectMap<PartitionPacer> pacers = new Long2ObjectLinkedOpenHashMap<>();
+  private int rowsetLimit = Integer.MAX_VALUE;
+
+  public VersionBudget(ClusterContext cluster, EventLoop loop) {
+    this.loop = loop;
+    metadata = cluster.metadata();
+    nodeBudgets = new SharedNodeBudgets(cluster, loop);
+    Gauge.builder("yardmaster.load.node.interval", nodeBudgets::getMaxIntervalSeconds)
+        .baseUnit("seconds")
+        .register(cluster.meterRegistry());
+  }
+
+  @Override
+  public void observeReplica(long partitionId, long nodeId, ReplicaResult result) {
+    if (result.getStatus() == Status.TOO_MANY_VERSIONS) {
+      rowsetLimit = Math.clamp(result.getRowsetCount(), 1, rowsetLimit);
+    } else if (result.getStatus() != Status.OK) {
+      return;
+    }
+    if (pacers.isEmpty()) {
+      loop.schedule(UPDATE_INTERVAL, this::updateNodeBudgets);
+    }
+    long nowNanos = loop.nanoTime();
+    pacers
+        .computeIfAbsent(partitionId, (long _) -> new PartitionPacer(nowNanos))
+        .recordReply(nodeId, result, nowNanos);
+  }
+
+  /** Charges the partitions for a write that started at {@code startNanos}. */
+  public void recordVersion(Set<Long> partitionIds, long startNanos) {
+    for (long partitionId : partitionIds) {
+      PartitionPacer pacer = pacers.get(partitionId);
+      if (pacer != null) {
+        pacer.recordVersion(startNanos, rowsetLimit);
+      }
+    }
+  }
+
+  /** Returns how long after {@code arrivalNanos}, its first load's, a group may leave. */
+  public long getDelayNanos(Set<Long> partitionIds, long arrivalNanos) {
+    double delaySeconds = 0;
+    for (long partitionId : partitionIds) {
+      PartitionPacer pacer = pacers.get(partitionId);
+      if (pacer == null) {
+        continue;
+      }
+      double idleSeconds = (arrivalNanos - pacer.getVersionNanos()) / 1e9;
+      delaySeconds =
+          Math.max(
+              delaySeconds,
+              Math.min(pacer.getIntervalSeconds(), MAX_INTERVAL_SECONDS) - idleSeconds);
+      // Counting from the arrival saves versions, and does not lengthen the longest wait.
+      double nodeInterval = getNodeIntervalSeconds(partitionId);
+      if (idleSeconds < nodeInterval) {
+        delaySeconds = Math.max(delaySeconds, nodeInterval);
+      }
+    }
+    return (long) (delaySeconds * 1e9);
+  }
+
+  private double getNodeIntervalSeconds(long partitionId) {
+    Partition partition =
+        nodeBudgets.getMaxIntervalSeconds() == 0
+            ? null
+            : metadata.getImage().partitions().get(partitionId);
+    double intervalSeconds = 0;
+    for (int slot = 0; partition != null && slot < partition.layout().getSlotCount(); slot++) {
+      intervalSeconds =
+          Math.max(
+              intervalSeconds, nodeBudgets.getIntervalSeconds(partition.layout().getNodeId(slot)));
+    }
+    return intervalSeconds;
+  }
+
+  private void updateNodeBudgets() {
+    long nowNanos = loop.nanoTime();
+    pacers.values().removeIf(pacer -> pacer.expireReplicas(nowNanos));
+    if (pacers.isEmpty()) {
+      nodeBudgets.clearBudgets();
+      return;
+    }
+    loop.schedule(UPDATE_INTERVAL, this::updateNodeBudgets);
+    Multiset<Long> starvingNodeIds = LinkedHashMultiset.create();
+    for (PartitionPacer pacer : pacers.values()) {
+      pacer.findStarvingNodeIds(nowNanos - EVIDENCE_NANOS).forEach(starvingNodeIds::add);
+    }
+    nodeBudgets.exchangeBudgets(
+        Sets.filter(
+            starvingNodeIds.elementSet(),
+            id -> starvingNodeIds.count(id) >= MIN_STARVED_PARTITIONS));
+  }
+}

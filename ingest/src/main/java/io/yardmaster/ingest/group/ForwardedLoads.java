@@ -1,0 +1,66 @@
+package io.yardmaster.ingest.group;
+
+import com.google.common.collect.Maps;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.ingest.proto.ForwardReply;
+import io.yardmaster.ingest.proto.ForwardedLoad;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import java.time.Duration;
+
+/** Converts loads and their results to and from the messages of a forward. */
+final class ForwardedLoads {
+  private ForwardedLoads() {}
+
+  static ForwardedLoad encodeLoad(BufferedLoad load, TransactionContext context) {
+    WriteSchema schema = load.schema();
+    return ForwardedLoad.newBuilder()
+        .setDatabaseId(schema.databaseId())
+        .setTableId(schema.tableId())
+        .addAllColumns(schema.columns())
+        .setPartial(schema.partial())
+        .addAllDistributionColumnIds(schema.distributionColumnIds())
+        .putAllBatchesByPartitionId(Maps.transformValues(load.rows().batches(), BatchCodec::encode))
+        .setLabel(load.label())
+        .setTimeoutMillis(context.getRemainingTime(load.deadlineNanos()).toMillis())
+        .setJournalIndex(context.getImage().journalIndex())
+        .build();
+  }
+
+  static BufferedLoad decodeLoad(ForwardedLoad load, TransactionContext context) {
+    WriteSchema schema =
+        new WriteSchema(
+            load.getDatabaseId(),
+            load.getTableId(),
+            load.getColumnsList(),
+            load.getPartial(),
+            load.getDistributionColumnIdsList());
+    RowBuffer buffer = new RowBuffer(schema);
+    load.getBatchesByPartitionIdMap()
+        .forEach(
+            (partitionId, batch) ->
+                buffer.appendRows(partitionId, BatchCodec.decode(batch, schema.getTypes())));
+    return new BufferedLoad(
+        schema,
+        buffer.takeRows(),
+        load.getLabel(),
+        CommitOptions.UNCONDITIONAL,
+        context.createDeadline(Duration.ofMillis(load.getTimeoutMillis())));
+  }
+
+  static ForwardReply encodeResult(LoadResult result) {
+    return ForwardReply.newBuilder()
+        .setTxnId(result.txnId())
+        .setState(result.state())
+        .setDuplicate(result.duplicate())
+        .build();
+  }
+
+  static LoadResult decodeResult(ForwardReply reply) {
+    return new LoadResult(reply.getTxnId(), reply.getState(), reply.getDuplicate());
+  }
+}

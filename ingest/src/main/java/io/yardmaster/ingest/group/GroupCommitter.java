@@ -1,0 +1,237 @@
+package io.yardmaster.ingest.group;
+
+import com.google.common.collect.Lists;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.budget.VersionBudget;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.LabelKey;
+import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.LoadTransaction;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits small loads in groups. There is no fixed window: a group leaves as soon as its partitions
+ * have no earlier group in flight and the {@link VersionBudget} allows a version.
+ */
+public final class GroupCommitter implements LoadCommitter {
+  /** A waiting group is looked at again this often, because budgets change and deadlines pass. */
+  private static final long RECHECK_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final int MAX_FAILURES = 4;
+
+  private record Wakeup(long dueNanos, EventLoop.Cancellable timer) {}
+
+  private record ActiveLabel(long attemptId, CompletableFuture<LoadResult> result) {}
+
+  private final TransactionContext context;
+  private final VersionBudget budget;
+  private final Duration maxQueueDelay;
+  private final DistributionSummary groupSizes;
+  private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
+  private final Map<Long, Wakeup> wakeupsByTableId = new HashMap<>();
+  private final Map<LabelKey, ActiveLabel> activeLabels = new HashMap<>();
+  private long nextSequenceNumber;
+
+  public GroupCommitter(TransactionContext context, VersionBudget budget) {
+    this.context = context;
+    this.budget = budget;
+    maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
+    groupSizes = context.cluster().meterRegistry().summary("yardmaster.load.group.size");
+  }
+
+  @Override
+  public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
+    return context.callOnLoop(() -> resolveLabel(load));
+  }
+
+  /** Keeps known duplicates out of groups: one would make all the other loads be written again. */
+  private CompletableFuture<LoadResult> resolveLabel(BufferedLoad load) {
+    ActiveLabel earlier = activeLabels.get(load.getLabelKey());
+    if (earlier == null || earlier.result().isCompletedExceptionally()) {
+      return context
+          .findEarlierResult(load.schema().databaseId(), load.label())
+          .orElseGet(() -> enqueueLoad(load));
+    }
+    if (earlier.attemptId() == load.label().getAttemptId()) {
+      return earlier.result();
+    }
+    // If the earlier attempt is a duplicate too, the label may belong to this load's own forward.
+    return earlier
+        .result()
+        .handle(
+            (result, failure) ->
+                failure == null && !result.duplicate()
+                    ? CompletableFuture.completedFuture(
+                        new LoadResult(result.txnId(), result.state(), /* duplicate= */ true))
+                    : commitLoad(load))
+        .thenCompose(result -> result);
+  }
+
+  private CompletableFuture<LoadResult> enqueueLoad(BufferedLoad load) {
+    long tableId = load.schema().tableId();
+    long nowNanos = context.loop().nanoTime();
+    TableQueue queue = getQueue(tableId);
+    if (queue.getQueueDelayNanos(load.getPartitionIds(), nowNanos) > maxQueueDelay.toNanos()) {
+      throw new YardmasterException(
+          ErrorCode.OVERLOADED,
+          "Earlier loads into the same partitions have waited longer than max_load_queue_delay=%d ms. Retry later"
+              .formatted(maxQueueDelay.toMillis()));
+    }
+    CompletableFuture<LoadResult> result = new CompletableFuture<>();
+    LabelKey label = load.getLabelKey();
+    ActiveLabel active = new ActiveLabel(load.label().getAttemptId(), result);
+    activeLabels.put(label, active);
+    result.whenComplete((_, _) -> activeLabels.remove(label, active));
+    queue.addLoad(new QueuedLoad(load, result, nextSequenceNumber++, nowNanos, 0));
+    startDueGroups(tableId);
+    return result;
+  }
+
+  private void startDueGroups(long tableId) {
+    TableQueue queue = getQueue(tableId);
+    long nowNanos = context.loop().nanoTime();
+    long nextCheckDelay = RECHECK_NANOS;
+    for (LoadGroup group : queue.findUnblockedGroups()) {
+      long arrivalNanos = group.getFirstLoad().arrivalNanos();
+      long remainingNanos =
+          budget.getDelayNanos(group.getPartitionIds(), arrivalNanos) - (nowNanos - arrivalNanos);
+      if (remainingNanos > 0) {
+        nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
+      } else {
+        queue.startGroup(group);
+        commitGroup(group)
+            .whenCompleteAsync(
+                (decision, failure) -> finishGroup(group, nowNanos, decision, failure),
+                context.loop());
+      }
+    }
+    if (queue.hasWaitingGroups()) {
+      scheduleWakeup(tableId, nowNanos + nextCheckDelay);
+    } else if (queue.isIdle()) {
+      queuesByTableId.remove(tableId);
+    }
+  }
+
+  private CompletableFuture<CommitDecision> commitGroup(LoadGroup group) {
+    List<BufferedLoad> loads = Lists.transform(group.getLoads(), QueuedLoad::load);
+    // The latest deadline, so that one load with a short timeout cannot fail the others.
+    long deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
+    return LoadTransaction.commitRows(
+        context,
+        group.getSchema(),
+        group.concatenateRows(),
+        Lists.transform(loads, BufferedLoad::label),
+        deadlineNanos);
+  }
+
+  private void finishGroup(
+      LoadGroup group, long startNanos, CommitDecision decision, @Nullable Throwable thrown) {
+    List<QueuedLoad> retries =
+        thrown == null
+            ? applyDecision(group, startNanos, decision)
+            : applyFailure(group, startNanos, YardmasterException.from(thrown));
+    TableQueue queue = getQueue(group.getSchema().tableId());
+    queue.finishGroup(group);
+    queue.returnLoads(retries);
+    startDueGroups(group.getSchema().tableId());
+  }
+
+  /** Returns the loads to write again under a new txn_id (S4). */
+  private List<QueuedLoad> applyDecision(
+      LoadGroup group, long startNanos, CommitDecision decision) {
+    List<QueuedLoad> remaining = new ArrayList<>();
+    Optional<CompletableFuture<LoadResult>> sharedResult = decision.findSharedResult();
+    if (sharedResult.isPresent()) {
+      budget.recordVersion(group.getPartitionIds(), startNanos);
+      groupSizes.record(group.getLoads().size());
+      completeLoads(group.getLoads(), sharedResult.get());
+      return remaining;
+    }
+    for (QueuedLoad queued : group.getLoads()) {
+      decision
+          .findResult(queued.load().label())
+          .ifPresentOrElse(
+              result -> completeLoads(List.of(queued), result), () -> remaining.add(queued));
+    }
+    return remaining.size() < group.getLoads().size()
+        ? remaining
+        : retryOrFailLoads(remaining, decision.isRetryable(), decision.createFailure());
+  }
+
+  private List<QueuedLoad> applyFailure(
+      LoadGroup group, long startNanos, YardmasterException failure) {
+    boolean reachedRowsetLimit = failure.getCode() == ErrorCode.OVERLOADED;
+    if (reachedRowsetLimit) {
+      budget.recordVersion(group.getPartitionIds(), startNanos);
+    }
+    boolean retryable =
+        failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
+            && (reachedRowsetLimit || !group.isUniform());
+    return retryOrFailLoads(group.getLoads(), retryable, failure);
+  }
+
+  private static List<QueuedLoad> retryOrFailLoads(
+      List<QueuedLoad> loads, boolean retryable, YardmasterException failure) {
+    List<QueuedLoad> retries = new ArrayList<>();
+    for (QueuedLoad queued : loads) {
+      if (retryable && queued.failureCount() < MAX_FAILURES) {
+        retries.add(queued.withFailureCounted());
+      } else {
+        queued.result().completeExceptionally(failure);
+      }
+    }
+    return retries;
+  }
+
+  private void completeLoads(List<QueuedLoad> loads, CompletableFuture<LoadResult> result) {
+    result.thenAcceptAsync(
+        value -> loads.forEach(queued -> queued.result().complete(value)), context.loop());
+  }
+
+  private void scheduleWakeup(long tableId, long dueNanos) {
+    Wakeup scheduled = wakeupsByTableId.get(tableId);
+    if (scheduled != null) {
+      if (scheduled.dueNanos() - dueNanos <= 0) {
+        return;
+      }
+      scheduled.timer().cancel();
+    }
+    wakeupsByTableId.put(
+        tableId,
+        new Wakeup(
+            dueNanos,
+            context
+                .loop()
+                .schedule(context.getRemainingTime(dueNanos), () -> handleWakeup(tableId))));
+  }
+
+  private void handleWakeup(long tableId) {
+    wakeupsByTableId.remove(tableId);
+    for (QueuedLoad queued : getQueue(tableId).removeExpiredLoads(context.loop().nanoTime())) {
+      queued
+          .result()
+          .completeExceptionally(
+              new YardmasterException(
+                  ErrorCode.TIMEOUT, "The load timed out while it waited for a transaction"));
+    }
+    startDueGroups(tableId);
+  }
+
+  private TableQueue getQueue(long tableId) {
+    return queuesByTableId.computeIfAbsent(tableId, _ -> new TableQueue());
+  }
+}

@@ -1,0 +1,22 @@
+package io.yardmaster.ingest.group;
+
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.LoadResult;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A load that waits for a transaction. It keeps its arrival, and so its order, through retries.
+ *
+ * @param failureCount the failed transactions that it was part of, not counting taken labels
+ */
+record QueuedLoad(
+    BufferedLoad load,
+    CompletableFuture<LoadResult> result,
+    long sequenceNumber,
+    long arrivalNanos,
+    int failureCount) {
+
+  QueuedLoad withFailureCounted() {
+    return new QueuedLoad(load, result, sequenceNumber, arrivalNanos, failureCount + 1);
+  }
+}

@@ -1,0 +1,113 @@
+package io.yardmaster.ingest.group;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The waiting groups of one table. A partition has at most one group between write and commit, and
+ * its groups leave in order. The loads that arrive meanwhile form the next group, without any
+ * timer.
+ */
+final class TableQueue {
+  /** Keeps a tablet's rows within a frame, and the encoding on the event loop short. */
+  private static final long MAX_GROUP_BYTES = 4 << 20;
+
+  private final List<LoadGroup> waitingGroups = new ArrayList<>();
+  private final Set<Long> busyPartitionIds = new HashSet<>();
+
+  /** Joins, and so merges, the waiting groups that accept the load. */
+  void addLoad(QueuedLoad queued) {
+    List<LoadGroup> joinedGroups = new ArrayList<>(1);
+    long byteCount = queued.load().rows().byteCount();
+    for (LoadGroup group : waitingGroups) {
+      if (group.acceptsLoad(queued)) {
+        joinedGroups.add(group);
+        byteCount += group.getByteCount();
+      }
+    }
+    if (joinedGroups.isEmpty() || byteCount > MAX_GROUP_BYTES) {
+      joinedGroups.forEach(LoadGroup::markFull);
+      waitingGroups.add(new LoadGroup(queued));
+      return;
+    }
+    LoadGroup oldestGroup = joinedGroups.removeFirst();
+    joinedGroups.forEach(oldestGroup::mergeGroup);
+    waitingGroups.removeAll(joinedGroups);
+    oldestGroup.addLoad(queued);
+  }
+
+  /** Puts the loads of an aborted transaction back, ahead of those that arrived later. */
+  void returnLoads(List<QueuedLoad> loads) {
+    if (!loads.isEmpty()) {
+      regroupLoads(Stream.concat(loads.stream(), streamLoads()));
+    }
+  }
+
+  /** Removes and returns the waiting loads whose deadline has passed. */
+  List<QueuedLoad> removeExpiredLoads(long nowNanos) {
+    Predicate<QueuedLoad> isExpired = queued -> nowNanos - queued.load().deadlineNanos() >= 0;
+    List<QueuedLoad> expired = streamLoads().filter(isExpired).toList();
+    if (!expired.isEmpty()) {
+      regroupLoads(streamLoads().filter(isExpired.negate()));
+    }
+    return expired;
+  }
+
+  /** Returns for how long the oldest load into one of the partitions has waited. */
+  long getQueueDelayNanos(Set<Long> partitionIds, long nowNanos) {
+    long delayNanos = 0;
+    for (LoadGroup group : waitingGroups) {
+      if (group.overlapsPartitions(partitionIds)) {
+        delayNanos = Math.max(delayNanos, nowNanos - group.getFirstLoad().arrivalNanos());
+      }
+    }
+    return delayNanos;
+  }
+
+  /** Returns the groups that wait for no other group. */
+  List<LoadGroup> findUnblockedGroups() {
+    Set<Long> blockedIds = new HashSet<>(busyPartitionIds);
+    List<LoadGroup> unblocked = new ArrayList<>();
+    for (LoadGroup group : waitingGroups) {
+      if (Collections.disjoint(blockedIds, group.getPartitionIds())) {
+        unblocked.add(group);
+      }
+      blockedIds.addAll(group.getPartitionIds());
+    }
+    return unblocked;
+  }
+
+  void startGroup(LoadGroup group) {
+    waitingGroups.remove(group);
+    busyPartitionIds.addAll(group.getPartitionIds());
+  }
+
+  void finishGroup(LoadGroup group) {
+    busyPartitionIds.removeAll(group.getPartitionIds());
+  }
+
+  boolean hasWaitingGroups() {
+    return !waitingGroups.isEmpty();
+  }
+
+  boolean isIdle() {
+    return waitingGroups.isEmpty() && busyPartitionIds.isEmpty();
+  }
+
+  private Stream<QueuedLoad> streamLoads() {
+    return waitingGroups.stream().flatMap(group -> group.getLoads().stream());
+  }
+
+  private void regroupLoads(Stream<QueuedLoad> loads) {
+    List<QueuedLoad> ordered =
+        loads.sorted(Comparator.comparingLong(QueuedLoad::sequenceNumber)).toList();
+    waitingGroups.clear();
+    ordered.forEach(this::addLoad);
+  }
+}

@@ -1,0 +1,247 @@
+package io.yardmaster.ingest;
+
+import com.google.common.collect.Iterators;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.master.client.MasterClient;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.Distribution;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.Literal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** A catalog, and a journal that decides commits by their labels alone. */
+final class FakeMaster implements MasterClient, MetadataView {
+  static final long DATABASE_ID = 1;
+
+  final List<Commit> acceptedCommits = new ArrayList<>();
+  final List<Abort> aborts = new ArrayList<>();
+  boolean answersCommits = true;
+  boolean publishes = true;
+  boolean hidesLabels;
+
+  private final VirtualLoop loop;
+  private final List<FakeNode> nodes;
+  private final Map<String, LabelStatus> labels = new HashMap<>();
+  private PSortedMap<Long, StorageNode> storageNodes = TreePMap.empty();
+  private PSortedMap<Long, Partition> partitions = TreePMap.empty();
+  private long nextId = 1;
+
+  FakeMaster(VirtualLoop loop, List<FakeNode> nodes) {
+    this.loop = loop;
+    this.nodes = nodes;
+    for (long id = 0; id < nodes.size(); id++) {
+      storageNodes =
+          storageNodes.plus(
+              id, StorageNode.newBuilder().setId(id).setAddress("node:" + id).build());
+    }
+  }
+
+  /** Creates a table {@code (day BIGINT, id BIGINT)} with a partition for each day from 0. */
+  Table createTable(int dayCount, int bucketCount, Random random) {
+    long tableId = nextId++;
+    PartitionIndex index = PartitionIndex.EMPTY;
+    List<Long> nodeIds = new ArrayList<>(storageNodes.keySet());
+    for (int day = 0; day < dayCount; day++) {
+      PartitionDefinition definition =
+          PartitionDefinition.newBuilder()
+              .setName("p" + day)
+              .addListKeys(
+                  PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(day)))
+              .build();
+      Collections.shuffle(nodeIds, random);
+      Partition partition =
+          new Partition(
+              nextId++, tableId, definition, createLayout(bucketCount, nodeIds), true, 1, 1, 0);
+      partitions = partitions.plus(partition.id(), partition);
+      index = index.plus(new PartitionIndex.Entry(partition.id(), definition));
+    }
+    TableDefinition.Builder definition =
+        TableDefinition.newBuilder()
+            .setKeyModel(KeyModel.DUPLICATE)
+            .setPartitioning(
+                Partitioning.newBuilder().setKind(Partitioning.Kind.LIST).addColumnIds(0))
+            .setDistribution(Distribution.newBuilder().addColumnIds(1));
+    for (String name : List.of("day", "id")) {
+      Column.Builder column =
+          Column.newBuilder().setColumnId(definition.getColumnsCount()).setType(Types.BIGINT);
+      definition.addColumns(ColumnDefinition.newBuilder().setName(name).setColumn(column));
+    }
+    return new Table(tableId, DATABASE_ID, "t" + tableId, definition.build(), index);
+  }
+
+  private TabletLayout createLayout(int bucketCount, List<Long> nodeIds) {
+    Iterator<Long> nextNodeIds = Iterators.cycle(nodeIds);
+    List<Tablet> tablets = new ArrayList<>();
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      List<Replica> replicas =
+          Stream.generate(() -> new Replica(nextId++, nextNodeIds.next(), ReplicaState.VOTING))
+              .limit(3)
+              .toList();
+      tablets.add(new Tablet(nextId++, replicas));
+    }
+    return new TabletLayout(1, 3, tablets);
+  }
+
+  @Override
+  public MetadataImage getImage() {
+    MetadataImage empty = MetadataImage.EMPTY;
+    return new MetadataImage(
+        1,
+        empty.cluster(),
+        storageNodes,
+        empty.catalog(),
+        empty.accounts(),
+        partitions,
+        empty.unfinishedTransactions(),
+        empty.idBlocks());
+  }
+
+  @Override
+  public CompletableFuture<Long> allocateTxnId() {
+    return CompletableFuture.completedFuture(nextId++);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> commit(Commit commit, Duration timeout) {
+    return answersCommits
+        ? loop.supplyLater(2, () -> decideCommit(commit))
+        : loop.supplyLater(
+            timeout.toMillis(),
+            () -> {
+              throw new YardmasterException(ErrorCode.OUTCOME_UNKNOWN, "no master");
+            });
+  }
+
+  private Outcome decideCommit(Commit commit) {
+    List<LabelStatus> takenLabels =
+        commit.getLabelsList().stream()
+            .map(label -> labels.get(label.getLabel()))
+            .filter(Objects::nonNull)
+            .toList();
+    TransactionStatus.Builder status = TransactionStatus.newBuilder().setTxnId(commit.getTxnId());
+    nodes.forEach(node -> node.finishTransaction(commit.getTxnId(), takenLabels.isEmpty()));
+    if (!takenLabels.isEmpty()) {
+      status.setState(TransactionState.ABORTED).setAbortCause(AbortCause.LABEL_TAKEN);
+      return Outcome.newBuilder().setTransaction(status).addAllTakenLabels(takenLabels).build();
+    }
+    acceptedCommits.add(commit);
+    status.setState(TransactionState.COMMITTED);
+    for (LoadLabel label : commit.getLabelsList()) {
+      labels.put(
+          label.getLabel(),
+          LabelStatus.newBuilder()
+              .setLabel(label.getLabel())
+              .setAttemptId(label.getAttemptId())
+              .setTxnId(commit.getTxnId())
+              .setState(status.getState())
+              .build());
+    }
+    for (PartitionWrite write : commit.getPartitionsList()) {
+      Partition partition = partitions.get(write.getPartitionId()).withNextVersionCommitted();
+      status.addPartitions(write.toBuilder().setVersion(partition.committedVersion()));
+      partitions =
+          partitions.plus(
+              partition.id(), publishes ? partition.withNextVersionVisible(0) : partition);
+    }
+    return Outcome.newBuilder().setTransaction(status).build();
+  }
+
+  @Override
+  public CompletableFuture<TransactionStatus> abort(Abort abort, Duration timeout) {
+    aborts.add(abort);
+    return loop.supplyLater(
+        2,
+        () -> {
+          nodes.forEach(node -> node.finishTransaction(abort.getTxnId(), /* committed= */ false));
+          return TransactionStatus.newBuilder().setState(TransactionState.ABORTED).build();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitVisible(long txnId, Duration timeout) {
+    return loop.supplyLater(publishes ? 3 : timeout.toMillis(), () -> publishes);
+  }
+
+  @Override
+  public Optional<LabelStatus> findLabel(long databaseId, String label) {
+    return Optional.ofNullable(hidesLabels ? null : labels.get(label));
+  }
+
+  @Override
+  public CompletableFuture<MetadataImage> awaitImage(
+      Predicate<MetadataImage> condition, Duration timeout) {
+    return awaitReadBarrier();
+  }
+
+  @Override
+  public CompletableFuture<MetadataImage> awaitReadBarrier() {
+    return CompletableFuture.completedFuture(getImage());
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(Command command) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<TransactionStatus> commitPrecommitted(long txnId, Duration timeout) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> administer(AdminRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public TransactionStatus getTransaction(long txnId) {
+    throw new UnsupportedOperationException();
+  }
+}
