@@ -31,16 +31,6 @@ public final class IngestSettings {
           "max_load_queue_delay",
           "5s",
           "Time that loads into a partition may wait for a transaction before new ones are refused.");
-  public static final Setting<Duration> GROUP_COMMIT_WINDOW =
-      Setting.ofDuration(
-          "group_commit_window",
-          "0ms",
-          "If positive, every group waits this long instead of following the version budget.");
-  public static final Setting<Boolean> GATHER_LOADS =
-      Setting.ofBoolean(
-          "gather_loads",
-          true,
-          "Whether a table's loads are grouped on one coordinator, or on each.");
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
           "max_automatic_partitions",
@@ -55,8 +45,6 @@ public final class IngestSettings {
           LOAD_PRECOMMIT_TIMEOUT,
           MAX_LOAD_MEMORY,
           MAX_LOAD_QUEUE_DELAY,
-          GROUP_COMMIT_WINDOW,
-          GATHER_LOADS,
           MAX_AUTOMATIC_PARTITIONS);
 
   private IngestSettings() {}

@@ -15,7 +15,6 @@ import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
-import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
@@ -42,7 +41,7 @@ public final class LoadService {
   private final LoadAdmission admission;
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
-  private final LoadCommitter gatherer;
+  private final LoadGatherer gatherer;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
   private final LoadMetrics metrics;
@@ -61,10 +60,7 @@ public final class LoadService {
     context = new TransactionContext(cluster, loop, budget);
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, budget);
-    gatherer =
-        cluster.settings().get(IngestSettings.GATHER_LOADS)
-            ? new LoadGatherer(context, groupCommitter, this::commitForwardedLoad)
-            : groupCommitter;
+    gatherer = new LoadGatherer(context, groupCommitter, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(

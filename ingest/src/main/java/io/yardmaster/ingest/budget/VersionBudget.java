@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.transaction.RowsetObserver;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.MetadataView;
@@ -36,13 +35,11 @@ public final class VersionBudget implements RowsetObserver {
   private final EventLoop loop;
   private final SharedNodeBudgets nodeBudgets;
   private final Long2ObjectMap<PartitionPacer> pacers = new Long2ObjectLinkedOpenHashMap<>();
-  private final Duration fixedWindow;
   private int rowsetLimit = Integer.MAX_VALUE;
 
   public VersionBudget(ClusterContext cluster, EventLoop loop) {
     this.loop = loop;
     metadata = cluster.metadata();
-    fixedWindow = cluster.settings().get(IngestSettings.GROUP_COMMIT_WINDOW);
     nodeBudgets = new SharedNodeBudgets(cluster, loop);
     Gauge.builder("yardmaster.load.node.interval", nodeBudgets::getMaxIntervalSeconds)
         .baseUnit("seconds")
@@ -77,9 +74,6 @@ public final class VersionBudget implements RowsetObserver {
 
   /** Returns how long after {@code arrivalNanos}, its first load's, a group may leave. */
   public long getDelayNanos(Set<Long> partitionIds, long arrivalNanos) {
-    if (fixedWindow.isPositive()) {
-      return fixedWindow.toNanos();
-    }
     double delaySeconds = 0;
     for (long partitionId : partitionIds) {
       PartitionPacer pacer = pacers.get(partitionId);
