@@ -48,6 +48,11 @@ public final class StreamingTransaction {
         .thenCompose(decision -> decision.findResult(label).orElseThrow(decision::createFailure));
   }
 
+  /** Returns what the next call would block on, for a caller that must not block. */
+  public CompletableFuture<?> getPreviousWrite() {
+    return previousWrite;
+  }
+
   public void abort() {
     transaction.thenAcceptAsync(
         open -> open.abort("the load failed before its end"), context.loop());

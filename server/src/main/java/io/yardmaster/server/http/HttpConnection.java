@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,15 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** A request that is on its way when the server starts to drain has this long to arrive. */
+  private static final long DRAIN_GRACE_MILLIS = 250;
+
+  /** Sent through the pipeline. */
+  enum Event {
+    /** Close after the current request. */
+    DRAIN
+  }
 
   private enum State {
     RECEIVING,
@@ -47,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final HttpRequest request;
     final RequestBody body;
     State state = State.RECEIVING;
+    boolean keepAlive;
 
     Exchange(HttpRequest request, RequestBody body) {
       this.request = request;
@@ -61,6 +72,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
 
   private @Nullable Exchange current;
+  private boolean draining;
 
   HttpConnection(Channel channel, HttpRouter router) {
     this.channel = channel;
@@ -79,7 +91,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (current.state != State.REPLIED) {
           break;
         }
-        if (!HttpUtil.isKeepAlive(current.request)) {
+        if (!current.keepAlive) {
           // Closing before the body's end would reset the connection, and could lose the reply.
           channel.close();
           break;
@@ -181,10 +193,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     exchange.state = State.REPLYING;
     exchange.body.fail("The request has been answered");
     FullHttpResponse response = reply.toResponse();
+    exchange.keepAlive = !draining && HttpUtil.isKeepAlive(exchange.request);
     HttpUtil.setKeepAlive(
-        response.headers(),
-        exchange.request.protocolVersion(),
-        HttpUtil.isKeepAlive(exchange.request));
+        response.headers(), exchange.request.protocolVersion(), exchange.keepAlive);
     // The next request waits for this write, so a client that reads nothing has one reply queued.
     ChannelFuture write = channel.writeAndFlush(response);
     write.addListener(
@@ -202,6 +213,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // A running route has a timeout of its own.
     if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
+      channel.close();
+    } else if (event == Event.DRAIN) {
+      draining = true;
+      channel.eventLoop().schedule(this::closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void closeIfIdle() {
+    if (current == null) {
       channel.close();
     }
   }

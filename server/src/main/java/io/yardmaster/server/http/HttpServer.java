@@ -1,16 +1,13 @@
 package io.yardmaster.server.http;
 
-import com.google.common.net.HostAndPort;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -18,13 +15,12 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import io.yardmaster.common.CoordinatorSettings;
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.server.ClientListener;
 import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.security.SecuritySettings;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -32,23 +28,22 @@ import java.util.concurrent.TimeUnit;
 
 /** Listens for HTTP clients. With a certificate, the same port also serves HTTPS. */
 public final class HttpServer implements AutoCloseable {
-  private static final int ACCEPT_BACKLOG = 4_096;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final int CORES_PER_EVENT_LOOP = 4;
 
   /** The header columns of a wide table is long. */
   private static final int MAX_HEADER_BYTES = 64 * 1024;
 
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
-          new DefaultThreadFactory("http-io", /* daemon= */ true),
-          NioIoHandler.newFactory());
   private final HttpRouter router;
   private final Optional<SslContext> tls;
   private final boolean tlsRequired;
   private final Duration idleTimeout;
   private final Semaphore connectionSlots;
-  private int port;
+
+  /** The connections, and the listening channel once it has accepted one. */
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+  private final ClientListener listener;
 
   private HttpServer(Settings settings, HttpRouter router, Optional<SslContext> tls) {
     this.router = router;
@@ -56,48 +51,32 @@ public final class HttpServer implements AutoCloseable {
     tlsRequired = settings.get(SecuritySettings.CLIENT_TLS_REQUIRED);
     idleTimeout = settings.get(HttpSettings.HTTP_IDLE_TIMEOUT);
     connectionSlots = new Semaphore(settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
+    EventLoopGroup eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
+            new DefaultThreadFactory("http-io", /* daemon= */ true),
+            NioIoHandler.newFactory());
+    listener =
+        new ClientListener(
+            settings, CoordinatorSettings.HTTP_ADDRESS, eventLoops, this::acceptConnection);
   }
 
   public static HttpServer start(Settings settings, HttpRouter router) {
-    HttpServer server = new HttpServer(settings, router, ClientTls.createContext(settings));
-    server.bindAddress(HostAndPort.fromString(settings.get(CoordinatorSettings.HTTP_ADDRESS)));
-    return server;
+    return new HttpServer(settings, router, ClientTls.createContext(settings));
   }
 
   public int getPort() {
-    return port;
+    return listener.getPort();
   }
 
-  /** Closes the listener and every connection, which fails the loads that are still arriving. */
+  /** Stops accepting, and lets the running requests finish, so that a restart fails no load. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-  }
-
-  private void bindAddress(HostAndPort address) {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptConnection(channel);
-                  }
-                })
-            .bind(address.getHost(), address.getPort())
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      close();
-      throw new YardmasterException(
-          ErrorCode.UNAVAILABLE,
-          "Cannot listen on http_address=%s: %s".formatted(address, binding.cause()),
-          binding.cause());
-    }
-    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    channels.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly();
+    channels.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.DRAIN));
+    channels.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+    listener.close();
   }
 
   private void acceptConnection(Channel channel) {
@@ -106,6 +85,8 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     channel.closeFuture().addListener(_ -> connectionSlots.release());
+    channels.add(channel.parent());
+    channels.add(channel);
     ChannelPipeline pipeline = channel.pipeline();
     tls.ifPresent(
         context ->
