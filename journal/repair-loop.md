@@ -29,6 +29,12 @@ The cost is three small reads per step, about 15 per new replica, which is negli
 - **Removal needs a complete majority, except for non-voters.** With two corrupt replicas on a three-node cluster, no
   majority can exist until one of them makes room. A replica that does not vote may therefore go as long as one complete
   voter stays.
+- **Promotion and removal are one step.** At first a move promoted the new replica and then removed the old one. In
+  between, four voters need a majority of three, so a load that had committed on two waited for a clone, behind all the
+  clones of a decommission: one partition stood still for over 5 s and 16 loads were refused. A voter's catch-up now also
+  has clone slots of its own.
+- **Refused changes filled the journal.** In 1,000 simulator seeds, 113,000 replica changes were refused against 19,000
+  accepted, because a pre-commit can block a removal for an hour. The master now runs replay's check before it proposes.
 - **Clone timeouts.** No reply reveals a node's clone bandwidth, so any fixed timeout is too short for some setting. It
   starts from the replica's size and doubles after each `TIMEOUT`.
 

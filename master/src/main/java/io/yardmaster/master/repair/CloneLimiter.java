@@ -6,7 +6,11 @@ import java.util.Queue;
 
 /** Bounds the clones that each node sends or receives, so that repair leaves room for loads. */
 final class CloneLimiter {
-  private record WaitingClone(long sourceNodeId, long destinationNodeId, Runnable start) {}
+  /** Loads can wait for a voter to fill a gap, so that never queues behind full copies. */
+  private static final int RESERVED_CATCH_UP_COUNT = 2;
+
+  private record WaitingClone(
+      long sourceNodeId, long destinationNodeId, boolean isCatchUp, Runnable start) {}
 
   private final int maxClonesPerNode;
   private final Long2IntOpenHashMap cloneCountsByNode = new Long2IntOpenHashMap();
@@ -24,13 +28,14 @@ final class CloneLimiter {
   /**
    * Runs {@code start} once both nodes have a free slot. The clone must end in {@link #release}.
    */
-  void acquire(long sourceNodeId, long destinationNodeId, Runnable start) {
-    if (cloneCountsByNode.get(sourceNodeId) < maxClonesPerNode
-        && cloneCountsByNode.get(destinationNodeId) < maxClonesPerNode) {
+  void acquire(long sourceNodeId, long destinationNodeId, boolean isCatchUp, Runnable start) {
+    int limit = maxClonesPerNode + (isCatchUp ? RESERVED_CATCH_UP_COUNT : 0);
+    if (cloneCountsByNode.get(sourceNodeId) < limit
+        && cloneCountsByNode.get(destinationNodeId) < limit) {
       adjustCounts(sourceNodeId, destinationNodeId, 1);
       start.run();
     } else {
-      waitingClones.add(new WaitingClone(sourceNodeId, destinationNodeId, start));
+      waitingClones.add(new WaitingClone(sourceNodeId, destinationNodeId, isCatchUp, start));
     }
   }
 
@@ -39,7 +44,7 @@ final class CloneLimiter {
     finishedCount++;
     for (int remainingCount = waitingClones.size(); remainingCount > 0; remainingCount--) {
       WaitingClone clone = waitingClones.remove();
-      acquire(clone.sourceNodeId(), clone.destinationNodeId(), clone.start());
+      acquire(clone.sourceNodeId(), clone.destinationNodeId(), clone.isCatchUp(), clone.start());
     }
   }
 

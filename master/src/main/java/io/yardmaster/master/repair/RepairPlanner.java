@@ -133,9 +133,13 @@ record RepairPlanner(
   }
 
   private Optional<RepairStep> findPromotion(Replica replica) {
-    return !replica.isVoting() && !isBehind(replica)
-        ? Optional.of(new Promote(replica))
-        : Optional.empty();
+    if (replica.isVoting() || isBehind(replica)) {
+      return Optional.empty();
+    }
+    List<Replica> voters = tablet.getVoters();
+    boolean lacksVoter = voters.size() < partition.layout().getReplicationFactor();
+    return Optional.of(
+        new Promote(replica, lacksVoter ? 0 : Collections.max(voters, getRemovalOrder()).id()));
   }
 
   private Optional<RepairStep> findClone(Replica replica) {

@@ -56,7 +56,6 @@ public final class RepairScheduler {
   private final Set<TabletKey> requestedTablets = new HashSet<>();
   private final Queue<Move> queuedMoves = new ArrayDeque<>();
 
-  /** The tablets that are being repaired, or that wait for their retry. */
   private final Set<TabletKey> activeTablets = new HashSet<>();
 
   private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
@@ -207,20 +206,22 @@ public final class RepairScheduler {
   }
 
   private void finishRepair(TabletKey key, TabletRepair.Result result) {
-    if (result == TabletRepair.Result.FINISHED) {
-      cloneTimeoutCounts.remove(key);
-      deactivateTablet(key);
-      return;
+    activeTablets.remove(key);
+    switch (result) {
+      case FINISHED -> cloneTimeoutCounts.remove(key);
+      case CLONE_TIMED_OUT -> cloneTimeoutCounts.merge(key, 1, Integer::sum);
+      case RETRY_LATER -> {}
     }
-    if (result == TabletRepair.Result.CLONE_TIMED_OUT) {
-      cloneTimeoutCounts.merge(key, 1, Integer::sum);
+    checkIfRequested(key);
+    // The tablet is in no queue during the delay, which a new request cuts short.
+    if (result != TabletRepair.Result.FINISHED
+        && !activeTablets.contains(key)
+        && requestedTablets.add(key)) {
+      term.schedule(RETRY_DELAY, () -> checkIfRequested(key));
     }
-    requestedTablets.add(key);
-    term.schedule(RETRY_DELAY, () -> deactivateTablet(key));
   }
 
-  private void deactivateTablet(TabletKey key) {
-    activeTablets.remove(key);
+  private void checkIfRequested(TabletKey key) {
     if (requestedTablets.contains(key)) {
       checkTablet(key.partitionId(), key.bucket());
     }

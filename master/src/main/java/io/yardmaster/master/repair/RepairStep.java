@@ -29,7 +29,8 @@ sealed interface RepairStep {
 
   record Add(long nodeId) implements RepairStep {}
 
-  record Promote(Replica replica) implements RepairStep {}
+  /** {@code replacedReplicaId} is 0 if the tablet lacks a voter. */
+  record Promote(Replica replica, long replacedReplicaId) implements RepairStep {}
 
   record Demote(Replica replica) implements RepairStep {}
 

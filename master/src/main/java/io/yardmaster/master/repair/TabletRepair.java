@@ -199,15 +199,18 @@ final class TabletRepair implements RepairPlanner.NodeView {
       }
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
           orders.publishVersions(replica.nodeId(), transactions, this::continueAfterReply);
-      case Clone clone -> cloneReplica(clone, tablet, observation);
+      case Clone clone -> cloneReplica(clone, partition, tablet, observation);
       case Add(long nodeId) -> {
         context.placer().adjustReplicaCount(nodeId, 1);
         proposeChange(change.setAddNodeId(nodeId), () -> {});
       }
-      case Promote(Replica replica) ->
+      case Promote(Replica replica, long replacedId) ->
           proposeChange(
-              change.setPromoteReplicaId(replica.id()),
-              () -> orders.raiseCompactionLimit(replica.nodeId(), partition));
+              change.setPromoteReplicaId(replica.id()).setReplacedReplicaId(replacedId),
+              () ->
+                  tablet
+                      .findReplica(replacedId)
+                      .ifPresent(replaced -> dropReplica(replaced, observation)));
       case Demote(Replica replica) ->
           proposeChange(change.setDemoteReplicaId(replica.id()), () -> {});
       case Quarantine(Replica replica) ->
@@ -220,18 +223,19 @@ final class TabletRepair implements RepairPlanner.NodeView {
                       replica.nodeId()));
       case Remove(Replica replica) ->
           proposeChange(
-              change.setRemoveReplicaId(replica.id()),
-              () -> {
-                context.placer().adjustReplicaCount(replica.nodeId(), -1);
-                observation
-                    .findInfo(replica)
-                    .ifPresent(
-                        info -> orders.dropReplicas(replica.nodeId(), List.of(info), _ -> {}));
-              });
+              change.setRemoveReplicaId(replica.id()), () -> dropReplica(replica, observation));
     }
   }
 
-  private void cloneReplica(Clone clone, Tablet tablet, TabletObservation observation) {
+  private void dropReplica(Replica removed, TabletObservation observation) {
+    context.placer().adjustReplicaCount(removed.nodeId(), -1);
+    observation
+        .findInfo(removed)
+        .ifPresent(info -> context.orders().dropReplicas(removed.nodeId(), List.of(info), _ -> {}));
+  }
+
+  private void cloneReplica(
+      Clone clone, Partition partition, Tablet tablet, TabletObservation observation) {
     long sourceNodeId = clone.source().nodeId();
     long destinationNodeId = clone.destination().nodeId();
     // No reply reveals the clone bandwidth, so the timeout doubles each time that it was too short.
@@ -256,12 +260,14 @@ final class TabletRepair implements RepairPlanner.NodeView {
         .acquire(
             sourceNodeId,
             destinationNodeId,
+            clone.destination().isVoting(),
             () ->
                 term.callNode(
                     term.newRequest(destinationNodeId).setCloneReplica(order),
                     timeout.plus(NodeOrders.TIMEOUT),
                     reply -> {
                       context.cloneLimiter().release(sourceNodeId, destinationNodeId);
+                      context.orders().raiseCompactionLimit(destinationNodeId, partition);
                       continueAfterReply(reply);
                     }));
   }

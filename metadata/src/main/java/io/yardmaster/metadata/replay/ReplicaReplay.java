@@ -41,7 +41,7 @@ final class ReplicaReplay {
           case QUARANTINE_REPLICA_ID ->
               tablet.withReplica(
                   getReplica(change.getQuarantineReplicaId()).withState(ReplicaState.QUARANTINED));
-          case REMOVE_REPLICA_ID -> removeReplica(getReplica(change.getRemoveReplicaId()));
+          case REMOVE_REPLICA_ID -> removeReplica(tablet, getReplica(change.getRemoveReplicaId()));
           case KIND_NOT_SET -> tablet;
         };
     draft.putPartition(partition.withLayout(replaceTablet(changedTablet)));
@@ -71,11 +71,14 @@ final class ReplicaReplay {
         "replicaId=%d has not caught up with visibleVersion=%d",
         replica.id(),
         partition.visibleVersion());
-    return tablet.withReplica(replica.withState(ReplicaState.VOTING));
+    Tablet promoted = tablet.withReplica(replica.withState(ReplicaState.VOTING));
+    return change.getReplacedReplicaId() == 0
+        ? promoted
+        : removeReplica(promoted, getReplica(change.getReplacedReplicaId()));
   }
 
-  private Tablet removeReplica(Replica replica) {
-    Tablet remainingTablet = tablet.withoutReplica(replica.id());
+  private Tablet removeReplica(Tablet current, Replica replica) {
+    Tablet remainingTablet = current.withoutReplica(replica.id());
     TabletLayout remaining = replaceTablet(remainingTablet);
     int bucket = change.getBucket();
     long completeCount =

@@ -28,6 +28,19 @@ class ReplicaReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void replacesVoterOnlyIfCommittedLoadKeepsItsMajority() {
+    applyChange(newChange().setAddNodeId(4));
+    commit(newCommit("a", 1, 2));
+    ReplicaChange.Builder promotion = newChange(1, 1, 1, 1).setPromoteReplicaId(getReplica(4).id());
+
+    assertThat(applyChange(promotion.setReplacedReplicaId(getReplica(1).id()))).isFalse();
+    assertThat(applyChange(promotion.setReplacedReplicaId(getReplica(3).id()))).isTrue();
+    assertThat(getPartition("p10").layout().getTablet(0).getVoters())
+        .extracting(Replica::nodeId)
+        .containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
   void ignoresReplicaThatWriterDidNotKnow() {
     Commit.Builder commit = newCommit("a", 1, 2, 4);
     applyChange(newChange().setAddNodeId(4));
