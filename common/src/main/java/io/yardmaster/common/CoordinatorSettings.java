@@ -1,6 +1,7 @@
 package io.yardmaster.common;
 
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
 
 /** The identity and addresses of a coordinator. Each module declares its other settings. */
@@ -25,8 +26,15 @@ public final class CoordinatorSettings {
       Setting.ofAddress(
           "http_address", "127.0.0.1:8030", "Address for Stream Load and other HTTP clients.");
 
+  public static final Setting<ZoneId> TIME_ZONE =
+      new Setting<>(
+          "time_zone",
+          "UTC",
+          "Time zone of sessions, loads and dynamic partitions that set none. Use the same on all coordinators.",
+          ZoneId::of);
+
   public static final List<Setting<?>> ALL =
-      List.of(NAME, DATA_DIRECTORY, RPC_ADDRESS, MYSQL_ADDRESS, HTTP_ADDRESS);
+      List.of(NAME, DATA_DIRECTORY, RPC_ADDRESS, MYSQL_ADDRESS, HTTP_ADDRESS, TIME_ZONE);
 
   private CoordinatorSettings() {}
 }

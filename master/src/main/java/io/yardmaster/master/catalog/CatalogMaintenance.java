@@ -1,5 +1,6 @@
 package io.yardmaster.master.catalog;
 
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
@@ -11,6 +12,7 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RecycledObject;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,10 +23,12 @@ public final class CatalogMaintenance {
   private final Term term;
   private final CommandExecutor commands;
   private final Duration retention;
+  private final ZoneId zone;
 
   public CatalogMaintenance(Term term, CommandExecutor commands) {
     this.term = term;
     this.commands = commands;
+    zone = term.getSetting(CoordinatorSettings.TIME_ZONE);
     retention = term.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
   }
 
@@ -50,11 +54,11 @@ public final class CatalogMaintenance {
 
   private record Change(Table table, Command command) {}
 
-  private static List<Change> planChanges(Catalog catalog, Instant now) {
+  private List<Change> planChanges(Catalog catalog, Instant now) {
     List<Change> changes = new ArrayList<>();
     for (Database database : catalog.listDatabases()) {
       for (Table table : catalog.listTables(database)) {
-        DynamicPartitioning.parse(table.definition()).stream()
+        DynamicPartitioning.parse(table.definition(), zone).stream()
             .flatMap(rule -> rule.planCommands(table, now).stream())
             .forEach(command -> changes.add(new Change(table, command)));
       }

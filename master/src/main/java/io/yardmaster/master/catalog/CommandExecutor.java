@@ -1,5 +1,6 @@
 package io.yardmaster.master.catalog;
 
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
@@ -85,7 +86,9 @@ public final class CommandExecutor {
       return command;
     }
     Command.Builder result = command.toBuilder();
-    DynamicPartitioning.parse(command.getCreateTable().getDefinition())
+    DynamicPartitioning.parse(
+            command.getCreateTable().getDefinition(),
+            term.getSetting(CoordinatorSettings.TIME_ZONE))
         .ifPresent(
             rule ->
                 result

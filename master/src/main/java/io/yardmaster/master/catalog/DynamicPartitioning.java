@@ -90,13 +90,13 @@ public record DynamicPartitioning(
   }
 
   /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
-  public static void validate(TableDefinition table) {
-    parse(table);
+public static void validate(TableDefinition table) {
+    parse(table, ZoneOffset.UTC);
   }
 
   /** Returns the table's rule if it is enabled, or throws {@code INVALID_ARGUMENT}. */
   @CanIgnoreReturnValue
-  static Optional<DynamicPartitioning> parse(TableDefinition table) {
+  static Optional<DynamicPartitioning> parse(TableDefinition table, ZoneId defaultZone) {
     PropertyReader properties = new PropertyReader(table.getPropertiesMap(), PROPERTY_PREFIX);
     properties.checkNames(SUPPORTED_PROPERTIES);
     if (!properties.hasAny() || !properties.getBoolean("enable", true)) {
@@ -130,7 +130,10 @@ public record DynamicPartitioning(
         new DynamicPartitioning(
             unit,
             properties.get(
-                "time_zone", "UTC", "a time zone such as Europe/Dublin or +08:00", ZoneId::of),
+                "time_zone",
+                defaultZone.getId(),
+                "a time zone such as Europe/Dublin or +08:00",
+                ZoneId::of),
             properties.get("prefix", null, "text", text -> text),
             columnKind == TypeKind.DATE,
             properties.getInt("buckets", 0, 0, Integer.MAX_VALUE),

@@ -17,6 +17,7 @@ import io.yardmaster.protocol.TypeKind;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,6 @@ class DynamicPartitioningTest {
         .withKeyValueSeparator('=')
         .split("prefix=p," + properties)
         .forEach((name, value) -> table.putProperties("dynamic_partition." + name, value));
-    return DynamicPartitioning.parse(table.build()).orElseThrow();
+    return DynamicPartitioning.parse(table.build(), ZoneOffset.UTC).orElseThrow();
   }
 }

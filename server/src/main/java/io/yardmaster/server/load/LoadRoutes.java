@@ -1,5 +1,6 @@
 package io.yardmaster.server.load;
 
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.stream.ExpressionBinder;
 import io.yardmaster.ingest.stream.StreamLoader;
@@ -8,7 +9,6 @@ import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.statement.SessionManager;
-import io.yardmaster.statement.session.StatementSettings;
 import java.time.ZoneId;
 
 /** Adds all endpoints of this package to a server. */
@@ -22,7 +22,7 @@ public final class LoadRoutes {
       LoadService loads,
       ExpressionBinder binder,
       SessionManager sessions) {
-    ZoneId timeZone = cluster.settings().get(StatementSettings.TIME_ZONE);
+    ZoneId timeZone = cluster.settings().get(CoordinatorSettings.TIME_ZONE);
     new StreamLoadRoutes(cluster, new StreamLoader(cluster.metadata(), loads, binder, timeZone))
         .addRoutes(router, authentication);
     new TransactionRoutes(cluster, loads).addRoutes(router, authentication);

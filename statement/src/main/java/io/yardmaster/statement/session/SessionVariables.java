@@ -1,6 +1,7 @@
 package io.yardmaster.statement.session;
 
 import com.google.common.collect.Maps;
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
@@ -31,7 +32,7 @@ public final class SessionVariables {
   public static SessionVariables fromSettings(Settings settings) {
     return new SessionVariables(HashTreePMap.empty(), HashTreePMap.empty())
         .withSystemValue(
-            SystemVariables.TIME_ZONE, settings.get(StatementSettings.TIME_ZONE).getId())
+            SystemVariables.TIME_ZONE, settings.get(CoordinatorSettings.TIME_ZONE).getId())
         .withSystemValue(
             SystemVariables.QUERY_TIMEOUT,
             Long.toString(settings.get(StatementSettings.QUERY_TIMEOUT).toSeconds()));

@@ -2,19 +2,12 @@ package io.yardmaster.statement.session;
 
 import io.yardmaster.common.Setting;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.List;
 
 /** Settings of SQL sessions. */
 public final class StatementSettings {
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt("max_connections", 10_000, 1, "Most MySQL connections on this coordinator.");
-  public static final Setting<ZoneId> TIME_ZONE =
-      new Setting<>(
-          "time_zone",
-          "UTC",
-          "Time zone of sessions and loads that set none. Use the same on all coordinators.",
-          text -> ZoneId.of(SystemVariables.parseTimeZone(text)));
   public static final Setting<Duration> QUERY_TIMEOUT =
       Setting.ofDuration(
           "query_timeout", "15m", "Initial value of the session variable query_timeout.");
@@ -30,7 +23,7 @@ public final class StatementSettings {
           "Whether the audit log also has permitted reads. It writes a line per query, so turn it on only where every read must be accounted for.");
 
   public static final List<Setting<?>> ALL =
-      List.of(MAX_CONNECTIONS, TIME_ZONE, QUERY_TIMEOUT, SLOW_QUERY_THRESHOLD, AUDIT_QUERIES);
+      List.of(MAX_CONNECTIONS, QUERY_TIMEOUT, SLOW_QUERY_THRESHOLD, AUDIT_QUERIES);
 
   private StatementSettings() {}
 }
