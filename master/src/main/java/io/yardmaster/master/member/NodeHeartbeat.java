@@ -29,6 +29,7 @@ final class NodeHeartbeat {
   private final Duration interval;
   private final Duration timeout;
   private NodeStatus status;
+  private boolean hasAccepted;
   private int failureCount;
   private long lastAcceptedNanos;
 
@@ -51,6 +52,10 @@ final class NodeHeartbeat {
 
   NodeStatus getStatus() {
     return status;
+  }
+
+  boolean isConfirmedAlive() {
+    return hasAccepted && status.getAlive();
   }
 
   boolean isDeadFor(Duration duration) {
@@ -118,6 +123,7 @@ final class NodeHeartbeat {
   private void recordSuccess(NodeInfo info) {
     boolean wasDead = failureCount >= FAILURES_UNTIL_DEAD;
     failureCount = 0;
+    hasAccepted = true;
     lastAcceptedNanos = term.nanoTime();
     status =
         NodeStatus.newBuilder()

@@ -56,6 +56,20 @@ public final class NodeMonitor {
     return getStatus(nodeId).getAlive();
   }
 
+  /** Returns whether a node is alive by this master's own evidence, and not only presumed to be. */
+  public boolean isConfirmedAlive(long nodeId) {
+    NodeHeartbeat heartbeat = heartbeats.get(nodeId);
+    return heartbeat != null && heartbeat.isConfirmedAlive();
+  }
+
+  /** Returns whether a node has neither accepted a heartbeat of this master nor been found dead. */
+  public boolean hasUndecidedNodes() {
+    return heartbeats
+        .keySet()
+        .longStream()
+        .anyMatch(nodeId -> isAlive(nodeId) && !isConfirmedAlive(nodeId));
+  }
+
   /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
   public boolean isLeaving(long nodeId) {
     StorageNode node = term.getImage().nodes().get(nodeId);

@@ -1,5 +1,6 @@
 package io.yardmaster.master.placement;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
@@ -8,11 +9,16 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +26,16 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any. */
+/**
+ * Spreads replicas evenly over live nodes, on distinct hosts and racks as far as there are any.
+ *
+ * <p>A load costs two calls and two fsyncs on every node of its partitions, so neighboring buckets
+ * share their nodes. Neighboring partitions do not, because they are busy at the same time and each
+ * node's compaction is finite. journal/placement.md has the measurements.
+ */
 public final class ReplicaPlacer {
   /** Longer than a placement takes to reach the image. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
@@ -71,20 +84,65 @@ public final class ReplicaPlacer {
     }
     NodeRanking ranking =
         new NodeRanking(candidates, node -> getReplicaCount(node.getId()), random);
-    List<Placement> placements = new ArrayList<>();
+    LongSet candidateIds = new LongOpenHashSet(Lists.transform(candidates, StorageNode::getId));
+    int period = term.getSetting(MasterSettings.PLACEMENT_PERIOD);
+    List<PartitionIndex.Entry> existing = table.partitions().getEntries();
+    List<Placement> placements =
+        existing.stream()
+            .skip(Math.max(0, existing.size() - period))
+            .map(entry -> toPlacement(term.getImage().getPartition(entry.id()).layout()))
+            .collect(Collectors.toCollection(ArrayList::new));
     for (int bucketCount : bucketCounts) {
-      Placement.Builder placement = Placement.newBuilder().setReplicationFactor(replicationFactor);
-      for (int bucket = 0; bucket < bucketCount; bucket++) {
-        List<StorageNode> chosen = new ArrayList<>();
-        while (chosen.size() < replicationFactor) {
-          chosen.add(ranking.chooseNode(chosen, 1).orElseThrow());
-          placement.addNodeIds(chosen.getLast().getId());
-          adjustReplicaCount(chosen.getLast().getId(), 1);
-        }
-      }
-      placements.add(placement.build());
+      Placement earlier =
+          placements.size() < period
+              ? Placement.getDefaultInstance()
+              : placements.get(placements.size() - period);
+      placements.add(
+          earlier.getNodeIdsCount() == bucketCount * replicationFactor
+                  && candidateIds.containsAll(earlier.getNodeIdsList())
+              ? earlier
+              : placePartition(
+                  ranking,
+                  bucketCount,
+                  replicationFactor,
+                  Math.ceilDiv(bucketCounts.length, period)));
+      placements.getLast().getNodeIdsList().forEach(nodeId -> adjustReplicaCount(nodeId, 1));
     }
-    return placements;
+    return placements.subList(placements.size() - bucketCounts.length, placements.size());
+  }
+
+  /** Chooses the nodes that {@code partitionCount} partitions will use. */
+  private Placement placePartition(
+      NodeRanking ranking, int bucketCount, int replicationFactor, int partitionCount) {
+    int groupSize = term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
+    Placement.Builder placement = Placement.newBuilder().setReplicationFactor(replicationFactor);
+    List<StorageNode> chosen = new ArrayList<>();
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      if (bucket % groupSize == 0) {
+        chosen.clear();
+      }
+      while (chosen.size() < replicationFactor) {
+        chosen.add(
+            ranking
+                .chooseNode(
+                    chosen, (long) Math.min(groupSize, bucketCount - bucket) * partitionCount)
+                .orElseThrow());
+      }
+      chosen.forEach(node -> placement.addNodeIds(node.getId()));
+    }
+    return placement.build();
+  }
+
+  /** Lists too few nodes, and so is not reused, if a tablet lacks voting replicas. */
+  private static Placement toPlacement(TabletLayout layout) {
+    return Placement.newBuilder()
+        .setReplicationFactor(layout.getReplicationFactor())
+        .addAllNodeIds(
+            layout.getTablets().stream()
+                .flatMap(tablet -> tablet.getVoters().stream().limit(layout.getReplicationFactor()))
+                .map(Replica::nodeId)
+                .toList())
+        .build();
   }
 
   /** Chooses a node for one more replica of {@code tablet}, away from the replicas that stay. */
@@ -132,7 +190,7 @@ public final class ReplicaPlacer {
     return term.getImage().nodes().values().stream()
         .filter(
             node ->
-                nodes.isAlive(node.getId())
+                nodes.isConfirmedAlive(node.getId())
                     && !node.getDecommissioning()
                     && (includeAboveWatermark || !isAboveWatermark(node.getId())))
         .toList();

@@ -2,6 +2,7 @@ package io.yardmaster.master.repair;
 
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -27,7 +28,10 @@ public final class ClusterSurveyor {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
 
   private record Survey(
-      List<TabletKey> misplacedTablets, Long2IntOpenHashMap replicaCounts, List<Move> moves) {}
+      List<TabletKey> misplacedTablets,
+      Long2IntOpenHashMap replicaCounts,
+      WriteRates rates,
+      List<Move> moves) {}
 
   private final Term term;
   private final NodeMonitor nodes;
@@ -43,6 +47,10 @@ public final class ClusterSurveyor {
   }
 
   public void start() {
+    surveyCluster(new WriteRates(term.getImage(), term.nanoTime()));
+  }
+
+  private void surveyCluster(WriteRates previousRates) {
     MetadataImage image = term.getImage();
     long startNanos = term.nanoTime();
     LongSet leavingNodeIds =
@@ -51,10 +59,20 @@ public final class ClusterSurveyor {
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isAlive).toList());
     Optional<Rebalancer> rebalancer =
         Optional.of(
-                new Rebalancer(image, placer.listCandidates(true), placer.listCandidates(false)))
+                new Rebalancer(
+                    image,
+                    placer.listCandidates(true),
+                    placer.listCandidates(false),
+                    term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
             .filter(_ -> repairs.acceptsMoves());
     term.computeInBackground(
-        () -> surveyImage(image, liveNodeIds, leavingNodeIds, rebalancer),
+        () ->
+            surveyImage(
+                image,
+                previousRates.update(image, startNanos),
+                liveNodeIds,
+                leavingNodeIds,
+                rebalancer),
         survey -> {
           placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
           survey
@@ -62,12 +80,13 @@ public final class ClusterSurveyor {
               .forEach(tablet -> repairs.checkTablet(tablet.partitionId(), tablet.bucket()));
           repairs.moveReplicas(survey.moves());
           dropDecommissionedNodes(survey.replicaCounts());
-          term.schedule(INTERVAL, this::start);
+          term.schedule(INTERVAL, () -> surveyCluster(survey.rates()));
         });
   }
 
   private static Survey surveyImage(
       MetadataImage image,
+      WriteRates rates,
       LongSet liveNodeIds,
       LongSet leavingNodeIds,
       Optional<Rebalancer> rebalancer) {
@@ -83,7 +102,8 @@ public final class ClusterSurveyor {
     return new Survey(
         misplacedTablets,
         replicaCounts,
-        rebalancer.map(planner -> planner.planMoves(replicaCounts)).orElse(List.of()));
+        rates,
+        rebalancer.map(planner -> planner.planMoves(rates)).orElse(List.of()));
   }
 
   private static boolean isMisplaced(

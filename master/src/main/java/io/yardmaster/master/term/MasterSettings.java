@@ -31,6 +31,18 @@ public final class MasterSettings {
           8,
           0,
           "Tablets that rebalancing moves at the same time. 0 turns rebalancing off.");
+  public static final Setting<Integer> PLACEMENT_GROUP_SIZE =
+      Setting.ofInt(
+          "placement_group_size",
+          4,
+          1,
+          "Buckets of a partition that share their nodes. A load or scan calls that many times fewer nodes, and each of them compacts that many times more of the partition's rowsets.");
+  public static final Setting<Integer> PLACEMENT_PERIOD =
+      Setting.ofInt(
+          "placement_period",
+          8,
+          1,
+          "Number of consecutive partitions after which a table uses the same nodes again. It bounds the nodes that a scan of many partitions calls.");
   public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
       Setting.ofInt(
           "disk_high_watermark_percent",
@@ -54,6 +66,8 @@ public final class MasterSettings {
           MAX_CONCURRENT_REPAIRS,
           MAX_CLONES_PER_NODE,
           MAX_CONCURRENT_MOVES,
+          PLACEMENT_GROUP_SIZE,
+          PLACEMENT_PERIOD,
           DISK_HIGH_WATERMARK_PERCENT,
           RECYCLE_BIN_RETENTION,
           ID_BLOCK_TIMEOUT);

@@ -1,0 +1,134 @@
+package io.yardmaster.master.repair;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.master.placement.FailureDomains;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Plans moves that even out one kind of load. Tablets of a partition that share their nodes move
+ * together, which keeps the fan-out of loads and scans as low as placement made it.
+ */
+final class MovePlanner {
+  private static final int MAX_MOVES_PER_ROUND = 1_024;
+
+  /** A move must narrow the gap by a margin, so that rounds converge and noise moves nothing. */
+  private static final double MIN_GAP_PER_MOVED_LOAD = 1.5;
+
+  private final Rebalancer cluster;
+  private final ToDoubleFunction<Partition> getReplicaLoad;
+  private final Long2DoubleOpenHashMap loadsByNode = new Long2DoubleOpenHashMap();
+  private final LongSet liveNodeIds = new LongOpenHashSet();
+
+  /** Disk usage shows a move only after the drop, so each gives away one group per round. */
+  private final LongSet fullNodeIds = new LongOpenHashSet();
+
+  private final DoubleSummaryStatistics statistics;
+  private final List<Move> moves = new ArrayList<>();
+
+  MovePlanner(Rebalancer cluster, ToDoubleFunction<Partition> getReplicaLoad) {
+    this.cluster = cluster;
+    this.getReplicaLoad = getReplicaLoad;
+    for (Partition partition : cluster.image().partitions().values()) {
+      double replicaLoad = getReplicaLoad.applyAsDouble(partition);
+      for (int slot = 0; replicaLoad > 0 && slot < partition.layout().getSlotCount(); slot++) {
+        loadsByNode.addTo(partition.layout().getNodeId(slot), replicaLoad);
+      }
+    }
+    cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
+    fullNodeIds.addAll(liveNodeIds);
+    cluster.destinations().forEach(node -> fullNodeIds.remove(node.getId()));
+    statistics = cluster.destinations().stream().mapToDouble(this::getLoad).summaryStatistics();
+  }
+
+  double getMinLoad() {
+    return statistics.getMin();
+  }
+
+  double getMeanLoad() {
+    return statistics.getAverage();
+  }
+
+  double getMaxLoad() {
+    return statistics.getMax();
+  }
+
+  /** Moves replicas of {@code partitions}, in that order, off nodes above {@code maxLoad}. */
+  List<Move> planMoves(List<Partition> partitions, double maxLoad) {
+    for (Partition partition : partitions) {
+      Map<Set<Long>, List<Integer>> bucketsByNodeIds = new LinkedHashMap<>();
+      for (int bucket = 0;
+          bucket < partition.layout().getBucketCount() && moves.size() < MAX_MOVES_PER_ROUND;
+          bucket++) {
+        List<Replica> replicas = partition.layout().getTablet(bucket).replicas();
+        Set<Long> nodeIds = new TreeSet<>(Lists.transform(replicas, Replica::nodeId));
+        if (replicas.size() == partition.layout().getReplicationFactor()
+            && replicas.stream().allMatch(Replica::isVoting)
+            && liveNodeIds.containsAll(nodeIds)) {
+          bucketsByNodeIds.computeIfAbsent(nodeIds, _ -> new ArrayList<>()).add(bucket);
+        }
+      }
+      bucketsByNodeIds.forEach(
+          (nodeIds, buckets) ->
+              Lists.partition(buckets, cluster.groupSize())
+                  .forEach(
+                      group ->
+                          planGroupMove(
+                              partition,
+                              group,
+                              nodeIds.stream().map(cluster.image()::getNode).toList(),
+                              maxLoad)));
+    }
+    return moves;
+  }
+
+  private void planGroupMove(
+      Partition partition, List<Integer> buckets, List<StorageNode> holders, double maxLoad) {
+    StorageNode source = Collections.max(holders, Comparator.comparingDouble(this::getLoad));
+    if (getLoad(source) <= maxLoad) {
+      return;
+    }
+    double movedLoad = getReplicaLoad.applyAsDouble(partition) * buckets.size();
+    List<StorageNode> staying = holders.stream().filter(node -> !node.equals(source)).toList();
+    int currentPenalty = FailureDomains.getSharingPenalty(source, staying);
+    double maxDestinationLoad = getLoad(source) - movedLoad * MIN_GAP_PER_MOVED_LOAD;
+    cluster.destinations().stream()
+        .filter(
+            node ->
+                getLoad(node) <= maxDestinationLoad
+                    && !holders.contains(node)
+                    && FailureDomains.getSharingPenalty(node, staying) <= currentPenalty)
+        .min(Comparator.comparingDouble(this::getLoad))
+        .ifPresent(
+            destination -> {
+              fullNodeIds.remove(source.getId());
+              loadsByNode.addTo(source.getId(), -movedLoad);
+              loadsByNode.addTo(destination.getId(), movedLoad);
+              buckets.forEach(
+                  bucket ->
+                      moves.add(
+                          new Move(
+                              new TabletKey(partition.id(), bucket), source.getId(), destination)));
+            });
+  }
+
+  private double getLoad(StorageNode node) {
+    return fullNodeIds.contains(node.getId())
+        ? Double.POSITIVE_INFINITY
+        : loadsByNode.get(node.getId());
+  }
+}
