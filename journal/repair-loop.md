@@ -35,6 +35,10 @@ The cost is three small reads per step, about 15 per new replica, which is negli
   has clone slots of its own.
 - **Refused changes filled the journal.** In 1,000 simulator seeds, 113,000 replica changes were refused against 19,000
   accepted, because a pre-commit can block a removal for an hour. The master now runs replay's check before it proposes.
+- **Presuming nodes alive.** A new master does so, in order to refuse no load. Placement used the same presumption, and so
+  preferred long-dead nodes, which hold the fewest replicas. Such a partition was never created, and repair saw no source
+  (3 of the first 30,000 simulator seeds). Placement now needs an accepted heartbeat, and a partition that was never created may
+  change all its replicas.
 - **Clone timeouts.** No reply reveals a node's clone bandwidth, so any fixed timeout is too short for some setting. It
   starts from the replica's size and doubles after each `TIMEOUT`.
 

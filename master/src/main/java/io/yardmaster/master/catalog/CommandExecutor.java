@@ -18,6 +18,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.TableDefinition;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 
 /** Adds to a command what only the master knows, such as placements, and journals it. */
 public final class CommandExecutor {
+  private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_BUCKET_COUNT = 4_096;
   private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
 
@@ -54,10 +56,17 @@ public final class CommandExecutor {
   }
 
   public void executeCommand(CommandRecord request, Consumer<Outcome> callback) {
+    Command command = request.getCommand();
+    if ((command.hasCreateTable() || command.hasAddPartitions() || command.hasTruncate())
+        && nodes.hasUndecidedNodes()) {
+      // Just after a failover, placement would use only the nodes that were first to answer.
+      term.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
+      return;
+    }
     CommandRecord.Builder record = request.toBuilder();
     try {
       record
-          .setCommand(addDynamicPartitions(request.getCommand()))
+          .setCommand(addDynamicPartitions(command))
           .addAllPlacements(placePartitions(record.getCommand()));
     } catch (YardmasterException e) {
       // Journaled, because an earlier attempt of this request may be in flight, or this master

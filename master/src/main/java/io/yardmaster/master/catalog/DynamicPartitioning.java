@@ -90,7 +90,7 @@ public record DynamicPartitioning(
   }
 
   /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
-public static void validate(TableDefinition table) {
+  public static void validate(TableDefinition table) {
     parse(table, ZoneOffset.UTC);
   }
 

@@ -168,8 +168,10 @@ record RepairPlanner(
     if (voters.size() > replicationFactor) {
       return Optional.of(new Remove(Collections.max(voters, getRemovalOrder())));
     }
-    if (voters.stream()
-        .allMatch(voter -> observation.getContiguousVersion(voter) < getObservedVisibleVersion())) {
+    if (partition.created()
+        && voters.stream()
+            .allMatch(
+                voter -> observation.getContiguousVersion(voter) < getObservedVisibleVersion())) {
       // Without a source, a new replica could not catch up, and any other may be the last copy.
       return Optional.empty();
     }

@@ -107,7 +107,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .filter(this::isAlive)
             .collect(Collectors.toCollection(TreeSet::new));
     if (unansweredNodeIds.isEmpty()) {
-      callback.accept(Result.FINISHED);
+      planStep(tablet, observation);
     }
     for (long nodeId : unansweredNodeIds) {
       context

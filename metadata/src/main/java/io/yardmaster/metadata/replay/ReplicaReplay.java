@@ -89,7 +89,7 @@ final class ReplicaReplay {
     // lets a tablet with two corrupt replicas recover on three nodes.
     int requiredCount = replica.isVoting() ? remaining.getMajority(bucket) : 1;
     require(
-        completeCount >= requiredCount,
+        completeCount >= requiredCount || !partition.created(),
         ErrorCode.CONFLICT,
         "Cannot remove replicaId=%d: %d other replicas of tabletId=%d are complete, expected %d",
         replica.id(),

@@ -179,7 +179,8 @@ record TransactionReplay(Draft draft) {
       }
       TabletLayout layout = partition.layout();
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
-        if (!layout.hasMajority(bucket, slot -> evidence.isStaged(layout, slot))) {
+        if (!partition.created()
+            || !layout.hasMajority(bucket, slot -> evidence.isStaged(layout, slot))) {
           return refuse(
               AbortCause.NO_REPLICA_MAJORITY,
               "fewer than %d voting replicas of tabletId=%d have staged the rows",

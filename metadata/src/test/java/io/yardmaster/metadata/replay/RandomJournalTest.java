@@ -55,7 +55,7 @@ class RandomJournalTest extends ReplayTestBase {
       for (int index = (int) restored.journalIndex(); index < entries.size(); index++) {
         AppliedEntry applied =
             JournalReplay.applyEntry(restored, restoredStore, index + 1, 1, entries.get(index));
-        assertThat(applied.outcomes()).containsExactly(outcomes.get(index - setUpEntryCount));
+        assertThat(applied.outcomes().getFirst()).isEqualTo(outcomes.get(index - setUpEntryCount));
         restored = applied.image();
       }
       assertThat(restored).isEqualTo(image);

@@ -24,6 +24,7 @@ import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RegisterNode;
+import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -95,12 +96,21 @@ abstract class ReplayTestBase {
   Outcome execute(Command.Builder command, int partitionCount) {
     Placement placement =
         Placement.newBuilder().setReplicationFactor(3).addAllNodeIds(List.of(1L, 2L, 3L)).build();
-    return apply(
-        JournalRecord.newBuilder()
-            .setCommand(
-                CommandRecord.newBuilder()
-                    .setCommand(command)
-                    .addAllPlacements(Collections.nCopies(partitionCount, placement))));
+    // One entry also marks whatever the command creates as created.
+    ReplicasCreated.Builder created =
+        ReplicasCreated.newBuilder()
+            .addAllPartitionIds(
+                LongStream.range(image.nextId(), image.nextId() + 20).boxed().toList());
+    return applyAll(
+            List.of(
+                JournalRecord.newBuilder()
+                    .setCommand(
+                        CommandRecord.newBuilder()
+                            .setCommand(command)
+                            .addAllPlacements(Collections.nCopies(partitionCount, placement)))
+                    .build(),
+                JournalRecord.newBuilder().setReplicasCreated(created).build()))
+        .getFirst();
   }
 
   /** Creates a table with the partitions p10 and p20, each with one tablet on nodes 1 to 3. */
