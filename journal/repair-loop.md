@@ -32,7 +32,8 @@ The cost is three small reads per step, about 15 per new replica, which is negli
 - **Promotion and removal are one step.** At first a move promoted the new replica and then removed the old one. In
   between, four voters need a majority of three, so a load that had committed on two waited for a clone, behind all the
   clones of a decommission: one partition stood still for over 5 s and 16 loads were refused. A voter's catch-up now also
-  has clone slots of its own.
+  has clone slots of its own. The first version of that fix deadlocked, which the simulator found in 20 seeds: the planner
+  kept choosing the refused promotion, and never reached the clone that would have allowed it.
 - **Refused changes filled the journal.** In 1,000 simulator seeds, 113,000 replica changes were refused against 19,000
   accepted, because a pre-commit can block a removal for an hour. The master now runs replay's check before it proposes.
 - **Presuming nodes alive.** A new master does so, in order to refuse no load. Placement used the same presumption, and so

@@ -60,8 +60,9 @@ record RepairPlanner(
         .or(() -> findStep(this::findQuarantine))
         .or(() -> findStep(this::findCreation))
         .or(() -> findStep(this::findMissedPublish))
-        .or(() -> findStep(this::findPromotion))
         .or(() -> findStep(this::findClone))
+        // After the clones, because replay refuses to replace a voter while the others have gaps.
+        .or(() -> findStep(this::findPromotion))
         .or(() -> findStep(this::findSilentNode))
         .or(this::findMembershipChange)
         .orElseGet(Finish::new);
