@@ -94,6 +94,9 @@ public record Adoption(
 
   private void proposeStep(ImportStep.Builder step) {
     cluster.proposeRecord(
-        JournalRecord.newBuilder().setImportStep(step.setManifestDigest(plan.manifestDigest())));
+        JournalRecord.newBuilder()
+            .setImportStep(
+                step.setClusterId(plan.image().cluster().getClusterId())
+                    .setManifestDigest(plan.manifestDigest())));
   }
 }

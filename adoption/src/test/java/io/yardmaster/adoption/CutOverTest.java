@@ -111,6 +111,25 @@ class CutOverTest {
   }
 
   @Test
+  @Order(0)
+  void preloadsOnlyLabelsOfVisibleLoads() throws IOException {
+    assertRefused(
+        fixture.runCommand("adopt preload --manifest " + manifestFile), "unfinished transactions");
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    ObjectNode label = editor.getLine("label", 0).put("label", "preloaded").put("txn_id", 1);
+    Path labelFile =
+        new ManifestEditor(
+                List.of(
+                    editor.getLine("header", 0),
+                    editor.getLine("database", 0),
+                    label,
+                    editor.getLine("end", 0)))
+            .writeFile(fixture.resolveFile("labels.jsonl"));
+
+    assertThat(fixture.runCommand("adopt preload --manifest " + labelFile).exitCode()).isZero();
+  }
+
+  @Test
   @Order(1)
   void refusesToAdoptNodesThatAreNotFenced() {
     assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "3 NOT_FENCED");
@@ -175,6 +194,10 @@ class CutOverTest {
             "a missing transaction",
             "listed as visible",
             editor -> editor.lines().remove(editor.getLine("transaction", 1))),
+        describeEdit(
+            "a part of a transaction",
+            "which it does not list",
+            editor -> editor.getLine("transaction", 1).withArrayProperty("partitions").remove(0)),
         describeEdit(
             "a missing partition",
             "RISK UNKNOWN_PARTITION",
@@ -262,7 +285,7 @@ class CutOverTest {
   @Test
   @Order(8)
   void oldLabelsStillDeduplicate() {
-    for (String label : List.of("events-first", "half-published", "unpublished")) {
+    for (String label : List.of("preloaded", "events-first", "half-published", "unpublished")) {
       JsonNode reply = fixture.loadRows("events", label, fixture.createRows(events, 2));
 
       assertStatus(reply, "Label Already Exists");

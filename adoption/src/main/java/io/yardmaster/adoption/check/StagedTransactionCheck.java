@@ -1,13 +1,16 @@
 package io.yardmaster.adoption.check;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
 import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Compares the transactions that are staged on the nodes with those that an adoption expects. */
@@ -28,15 +31,15 @@ final class StagedTransactionCheck {
                       .computeIfAbsent(txnId, _ -> new ArrayList<>())
                       .add(observed));
     }
+    target
+        .transactions()
+        .forEach(
+            transaction ->
+                checkUnfinished(transaction.getStatus(), target.listPartitions(transaction)));
     target.versions().values().stream()
         .flatMap(versions -> versions.values().stream())
         .map(VersionSource::txnId)
         .forEach(unlistedTransactions::remove);
-    for (UnfinishedTransaction transaction : target.transactions()) {
-      if (transaction.getStatus().getState() == TransactionState.PRECOMMITTED) {
-        checkPrecommitted(transaction.getStatus().getTxnId(), target.listPartitions(transaction));
-      }
-    }
   }
 
   /**
@@ -72,10 +75,22 @@ final class StagedTransactionCheck {
                     txnId, partitions.size(), partitions.getFirst())));
   }
 
-  private void checkPrecommitted(long txnId, List<ObservedPartition> partitions) {
+  /** {@link VersionCheck} covers the partitions that a committed transaction lists. */
+  private void checkUnfinished(TransactionStatus status, List<ObservedPartition> partitions) {
+    long txnId = status.getTxnId();
+    Set<Long> listedIds =
+        Set.copyOf(Lists.transform(status.getPartitionsList(), PartitionWrite::getPartitionId));
+    for (ObservedPartition observed : unlistedTransactions.getOrDefault(txnId, List.of())) {
+      if (!listedIds.contains(observed.partition().id())) {
+        findings.add(
+            Kind.UNEXPLAINED_VERSION.createFinding(
+                "txn_id=%d is also staged in %s, which it does not list", txnId, observed));
+      }
+    }
     unlistedTransactions.remove(txnId);
     for (ObservedPartition observed : partitions) {
-      if (!observed.isStagedInEveryBucket(txnId)) {
+      if (status.getState() == TransactionState.PRECOMMITTED
+          && !observed.isStagedInEveryBucket(txnId)) {
         findings.add(
             Kind.MISSING_VERSION.createFinding(
                 "the pre-committed txn_id=%d is not staged in every tablet of %s",

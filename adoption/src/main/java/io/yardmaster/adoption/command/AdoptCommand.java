@@ -3,6 +3,7 @@ package io.yardmaster.adoption.command;
 import com.google.common.collect.Multimaps;
 import io.yardmaster.adoption.Adoption;
 import io.yardmaster.adoption.ClusterConnection;
+import io.yardmaster.adoption.LabelPreloader;
 import io.yardmaster.adoption.check.AdoptionPlan;
 import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.check.NodeCheck;
@@ -43,6 +44,27 @@ public final class AdoptCommand implements Subcommand {
   @Override
   public Integer call() {
     throw new CommandLine.ParameterException(command.commandLine(), "Missing required subcommand");
+  }
+
+  @Command(
+      name = "preload",
+      description =
+          "Imports the labels of visible loads before the fence, so that the manifest of the cut-over can leave them out.")
+  void preloadLabels(
+      @Mixin ConfigOption config,
+      @Option(
+              names = "--manifest",
+              required = true,
+              paramLabel = "FILE",
+              description = "An export without unfinished transactions or their labels.")
+          Path manifestFile)
+      throws IOException {
+    try (ClusterConnection cluster = config.openConnection()) {
+      checkNotInUse(cluster.fetchImage(false));
+      new LabelPreloader(cluster, new Progress(command.commandLine().getErr()))
+          .preloadLabels(manifestFile);
+      printResult("Imported the labels of " + manifestFile);
+    }
   }
 
   @Command(
@@ -175,7 +197,7 @@ public final class AdoptCommand implements Subcommand {
                 .formatted(manifestFile));
       }
     }
-    return !image.cluster().getImporting();
+    return image.cluster().getImportingClusterId() == 0;
   }
 
   private static void checkNotInUse(MetadataImage image) {

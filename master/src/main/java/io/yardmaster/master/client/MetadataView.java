@@ -4,7 +4,6 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,11 +31,6 @@ public interface MetadataView {
    * answered by a Bloom filter; a hit on an old label can read the disk.
    */
   Optional<LabelStatus> findLabel(long databaseId, String label);
-
-  /** Returns up to {@code limit} labels that start with {@code prefix}, in byte order. */
-  default List<LabelStatus> listLabels(long databaseId, String prefix, int limit) {
-    return streamLabels(databaseId, prefix).limit(limit).toList();
-  }
 
   /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
   Stream<LabelStatus> streamLabels(long databaseId, String prefix);

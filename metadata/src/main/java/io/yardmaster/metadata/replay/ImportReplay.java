@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ImportStep;
@@ -24,20 +25,15 @@ import java.util.HexFormat;
  */
 record ImportReplay(Draft draft) {
   void applyStep(ImportStep step) {
+    ByteString digest = draft.cluster.getManifestDigest();
     require(
-        !step.getManifestDigest().isEmpty(),
-        ErrorCode.INVALID_ARGUMENT,
-        "The import step has no manifest_digest");
-    if (draft.cluster.getManifestDigest().isEmpty()) {
-      beginImport(step.getManifestDigest());
-    }
-    require(
-        draft.cluster.getManifestDigest().equals(step.getManifestDigest()),
+        digest.isEmpty() || digest.equals(step.getManifestDigest()),
         ErrorCode.CONFLICT,
         "The journal holds an import of another manifest; adopt into newly bootstrapped coordinators");
-    if (!draft.cluster.getImporting()) {
+    if (!digest.isEmpty() && !isImporting()) {
       return;
     }
+    bindJournal(step);
     switch (step.getKindCase()) {
       case LABELS ->
           draft.writeHistory(
@@ -54,18 +50,33 @@ record ImportReplay(Draft draft) {
   /** Refuses the commands that allocate object ids, which could collide with imported ones. */
   void checkCommand(Command command) {
     require(
-        !draft.cluster.getImporting() || !(command.hasCreateDatabase() || command.hasAddNodes()),
+        !isImporting() || !(command.hasCreateDatabase() || command.hasAddNodes()),
         ErrorCode.CONFLICT,
         "An adoption is unfinished; complete it with `yardmaster adopt run`");
   }
 
-  private void beginImport(ByteString manifestDigest) {
+  private boolean isImporting() {
+    return draft.cluster.getImportingClusterId() != 0;
+  }
+
+  private void bindJournal(ImportStep step) {
+    ClusterState cluster = draft.cluster;
     require(
-        draft.cluster.getNextId() == draft.cluster.getFirstId(),
+        cluster.getNextId() == cluster.getFirstId(),
         ErrorCode.CONFLICT,
         "The journal has had backends or databases; adopt into newly bootstrapped coordinators");
+    require(
+        step.getClusterId() != 0
+            && (!isImporting() || cluster.getImportingClusterId() == step.getClusterId()),
+        ErrorCode.CONFLICT,
+        "Cannot import cluster_id=%d: the journal holds labels of cluster_id=%d",
+        step.getClusterId(),
+        cluster.getImportingClusterId());
     draft.cluster =
-        draft.cluster.toBuilder().setManifestDigest(manifestDigest).setImporting(true).build();
+        cluster.toBuilder()
+            .setManifestDigest(step.getManifestDigest())
+            .setImportingClusterId(step.getClusterId())
+            .build();
   }
 
   /** The image overrides this decision for as long as it lists the transaction as unfinished. */
@@ -95,7 +106,7 @@ record ImportReplay(Draft draft) {
             .setEpoch(draft.cluster.getEpoch())
             .setMasterAddress(draft.cluster.getMasterAddress())
             .setManifestDigest(draft.cluster.getManifestDigest())
-            .setImporting(false)
+            .clearImportingClusterId()
             .build();
     draft.nodes = image.nodes();
     draft.catalog = image.catalog();

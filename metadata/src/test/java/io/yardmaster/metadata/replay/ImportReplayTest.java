@@ -8,6 +8,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.ExportedLabels;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -25,6 +26,7 @@ class ImportReplayTest extends ReplayTestBase {
   private MetadataImage exportedImage;
   private List<ByteString> chunks;
   private long committedTxnId;
+  private long clusterId = 1;
 
   @BeforeEach
   void switchToEmptyJournal() throws IOException {
@@ -96,6 +98,15 @@ class ImportReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void refusesAnotherTierAfterLabelsWereImportedAhead() {
+    applyStep("", ImportStep.newBuilder().setLabels(ExportedLabels.getDefaultInstance()));
+
+    clusterId = 2;
+
+    assertThat(importLabel("old", 77).getErrorMessage()).contains("labels of cluster_id=1");
+  }
+
+  @Test
   void refusesAJournalThatHasObjects() {
     createDatabase();
 
@@ -142,6 +153,7 @@ class ImportReplayTest extends ReplayTestBase {
   private Outcome applyStep(String digest, ImportStep.Builder step) {
     return apply(
         JournalRecord.newBuilder()
-            .setImportStep(step.setManifestDigest(ByteString.copyFromUtf8(digest))));
+            .setImportStep(
+                step.setClusterId(clusterId).setManifestDigest(ByteString.copyFromUtf8(digest))));
   }
 }
