@@ -152,12 +152,17 @@ class GeneratedQueryTest {
     try {
       List<String> actualRows = formatRows(actual.readRows(sql), isOrdered);
       if (!actualRows.equals(expectedRows)) {
-        failures.add(
+        reportFailure(
             "%n%s%nexpected: %.400s%nactual:   %.400s%n".formatted(sql, expectedRows, actualRows));
       }
     } catch (SQLException e) {
-      failures.add("%n%s%n%.400s%n".formatted(sql, e));
+      reportFailure("%n%s%n%.400s%n".formatted(sql, e));
     }
+  }
+
+  private void reportFailure(String description) {
+    System.out.println(description);
+    failures.add(description);
   }
 
   private static List<String> formatRows(List<List<Object>> rows, boolean isOrdered) {

@@ -159,13 +159,11 @@ final class QueryGenerator {
     if (hasKeys) {
       operands.addAll(choices.generateList(2, () -> choices.chooseFrom(input.operands())));
       String keys = operands.stream().map(Operand::sql).distinct().collect(joining(", "));
+      // In a correlated subquery, DuckDB loses the total row of a ROLLUP over no rows.
+      boolean isPlain = !outerColumns.isEmpty() || choices.nextChance(80);
       sql +=
-          " GROUP BY "
-              + (choices.nextChance(80)
-                  ? keys
-                  : choices.chooseText("ROLLUP (", "CUBE (") + keys + ")");
-      // In a correlated subquery over no rows, DuckDB gives NULL for GROUPING.
-      if (outerColumns.isEmpty() && choices.nextChance(20)) {
+          " GROUP BY " + (isPlain ? keys : choices.chooseText("ROLLUP (", "CUBE (") + keys + ")");
+      if (choices.nextChance(20)) {
         operands.add(new Operand("grouping(" + keys + ")", INTEGER));
       }
     }
