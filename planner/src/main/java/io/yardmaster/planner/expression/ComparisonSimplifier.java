@@ -3,6 +3,7 @@ package io.yardmaster.planner.expression;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
@@ -52,16 +53,18 @@ final class ComparisonSimplifier {
     if (constant.value() instanceof LocalDate date
         && operand instanceof Expr.Call call
         && (call.function().equals("date") || call.function().equals("cast"))
-        && call.arguments().getFirst().type().equals(Types.DATETIME)) {
-      return compareWithDay(function, call.arguments().getFirst(), date);
+        && call.arguments().getFirst() instanceof ColumnReference column
+        && column.type().equals(Types.DATETIME)) {
+      return compareWithDay(function, column, date);
     }
     Expr source = findWidenedOperand(operand);
     if (source != null) {
       Constant narrowed = ConstantFolder.castConstant(constant, source.type());
-      String adjusted =
-          narrowed.value() == null
-              ? null
-              : adjustForRounding(function, compare(narrowed, constant));
+      int direction = compare(narrowed, constant);
+      // A cast to BOOLEAN does not round: -1 becomes TRUE.
+      boolean isNearest =
+          narrowed.value() != null && (direction == 0 || !source.type().equals(Types.BOOLEAN));
+      String adjusted = isNearest ? adjustForRounding(function, direction) : null;
       if (adjusted != null) {
         return simplifyComparison(adjusted, source, narrowed);
       }
