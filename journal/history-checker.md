@@ -52,4 +52,5 @@ old checker it fails on UNIQUE tables alone, as the real runs did.
 
 Two overlapping queries that see incomparable sets of overlapping loads are caught only if the
 timing contradicts them. An upsert that is applied twice is invisible unless it overwrites a later
-one, or gets two `Success` replies; the checker catches both cases.
+one, or gets two `Success` replies; the checker catches both cases. Outside the ten groups that a
+top-N query returns, an overlapping load counts group by group, so half a load there can pass.

@@ -84,15 +84,24 @@ final class Observation {
     for (Transaction transaction : unseen) {
       transaction.markInvisibleAt(earliestNanos);
     }
-    return checkRanking(seen);
+    return checkRanking(seen, earliestNanos, latestNanos);
   }
 
-  private Optional<Violation> checkRanking(List<Transaction> seen) {
+  private Optional<Violation> checkRanking(
+      List<Transaction> seen, long earliestNanos, long latestNanos) {
     if (record.query().shape() != QueryShape.TOP_CUSTOMERS_OF_HUB) {
       return Optional.empty();
     }
-    List<RankedGroup> expected =
-        model.computeRanking(record.query(), seen, undetectableTransactions);
+    List<Transaction> included = new ArrayList<>(seen);
+    List<Transaction> optional = new ArrayList<>();
+    for (Transaction transaction : undetectableTransactions) {
+      if (transaction.getVisibleByNanos() < earliestNanos) {
+        included.add(transaction);
+      } else if (transaction.getInvisibleUntilNanos() <= latestNanos) {
+        optional.add(transaction);
+      }
+    }
+    List<RankedGroup> expected = model.computeRanking(record.query(), included, optional);
     return expected.equals(record.answer().ranking())
         ? Optional.empty()
         : Optional.of(
