@@ -42,6 +42,8 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   /** Whether calls between coordinators run but time out at the caller. */
   boolean losesPeerReplies;
 
+  Duration loadTimeout = Duration.ofMinutes(10);
+
   private final List<LoadService> services = new ArrayList<>();
   private final List<CoordinatorStatus> coordinators = new ArrayList<>();
   private final Map<String, PeerServer.Handler<?, ?>> handlers = new HashMap<>();
@@ -67,10 +69,11 @@ final class FakeCluster implements ClusterHealth, PeerClient {
     }
   }
 
-  Load beginLoad(int coordinator, Table table, String label) {
+  private Load beginLoad(int coordinator, Table table, String label) {
     return services
         .get(coordinator)
-        .beginLoad(LoadRequest.builder(table, "loader").setLabel(label).build());
+        .beginLoad(
+            LoadRequest.builder(table, "loader").setLabel(label).setTimeout(loadTimeout).build());
   }
 
   /** Loads one row with {@code id} into each of the days. */

@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -182,6 +183,20 @@ class LoadServiceTest {
   }
 
   @Test
+  void waitingLoadFailsAtItsOwnTimeoutAndIsNeverWritten() {
+    cluster.nodes.forEach(node -> node.replyDelayMillis = 3_000);
+    cluster.submitLoad(0, table, "slow", 1, 0);
+    cluster.loadTimeout = Duration.ofSeconds(1);
+
+    CompletableFuture<LoadResult> waiting = cluster.submitLoad(0, table, "waiting", 2, 0);
+    loop.advanceMillis(1_300);
+    assertThat(getErrorCode(waiting)).isEqualTo(ErrorCode.TIMEOUT);
+    loop.advanceMillis(10_000);
+
+    assertThat(master.acceptedCommits).extracting(Commit::getLabelsCount).containsExactly(1);
+  }
+
+  @Test
   void partitionThatRefusesWritesFailsOnlyItsOwnLoads() {
     long tabletId =
         master.getImage().getPartition(table.getPartition("p1").id()).layout().getTabletId(0);
@@ -203,7 +218,7 @@ class LoadServiceTest {
     cluster.losesPeerReplies = true;
 
     List<CompletableFuture<LoadResult>> results = submitOnEachCoordinator();
-    loop.advanceMillis(1_000);
+    loop.advanceMillis(1_200);
 
     assertThat(results).extracting(result -> result.resultNow().duplicate()).containsOnly(false);
     assertThat(master.acceptedCommits.stream().mapToInt(Commit::getLabelsCount).sum()).isEqualTo(3);
@@ -215,7 +230,7 @@ class LoadServiceTest {
     cluster.nodes.forEach(node -> node.alive = false);
 
     List<CompletableFuture<LoadResult>> results = submitOnEachCoordinator();
-    loop.advanceMillis(1_000);
+    loop.advanceMillis(1_200);
 
     assertThat(results)
         .extracting(LoadServiceTest::getErrorCode)

@@ -31,6 +31,9 @@ public final class VersionBudget implements RowsetObserver {
   /** Rowset sizes can delay the merge of one partition; several at once mean a saturated node. */
   private static final int MIN_STARVED_PARTITIONS = 3;
 
+  /** On a saturated node, a load is alone if its partition was idle for this many intervals. */
+  private static final int IDLE_INTERVAL_COUNT = 3;
+
   private final MetadataView metadata;
   private final EventLoop loop;
   private final SharedNodeBudgets nodeBudgets;
@@ -87,7 +90,7 @@ public final class VersionBudget implements RowsetObserver {
               Math.min(pacer.getIntervalSeconds(), MAX_INTERVAL_SECONDS) - idleSeconds);
       // Counting from the arrival saves versions, and does not lengthen the longest wait.
       double nodeInterval = getNodeIntervalSeconds(partitionId);
-      if (idleSeconds < nodeInterval) {
+      if (idleSeconds < IDLE_INTERVAL_COUNT * nodeInterval) {
         delaySeconds = Math.max(delaySeconds, nodeInterval);
       }
     }

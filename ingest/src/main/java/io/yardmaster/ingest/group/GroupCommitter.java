@@ -198,8 +198,17 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private void completeLoads(List<QueuedLoad> loads, CompletableFuture<LoadResult> result) {
-    result.thenAcceptAsync(
-        value -> loads.forEach(queued -> queued.result().complete(value)), context.loop());
+    result.whenCompleteAsync(
+        (value, failure) -> {
+          for (QueuedLoad queued : loads) {
+            if (failure == null) {
+              queued.result().complete(value);
+            } else {
+              queued.result().completeExceptionally(failure);
+            }
+          }
+        },
+        context.loop());
   }
 
   private void scheduleWakeup(long tableId, long dueNanos) {
@@ -221,14 +230,22 @@ public final class GroupCommitter implements LoadCommitter {
 
   private void handleWakeup(long tableId) {
     wakeupsByTableId.remove(tableId);
-    for (QueuedLoad queued : getQueue(tableId).removeExpiredLoads(context.loop().nanoTime())) {
-      queued
-          .result()
-          .completeExceptionally(
-              new YardmasterException(
-                  ErrorCode.TIMEOUT, "The load timed out while it waited for a transaction"));
-    }
+    getQueue(tableId)
+        .resolveLoads(
+            this::findResultWithoutCommit,
+            (queued, result) -> completeLoads(List.of(queued), result));
     startDueGroups(tableId);
+  }
+
+  /** While a load waits, its deadline can pass, and another coordinator can commit its label. */
+  private Optional<CompletableFuture<LoadResult>> findResultWithoutCommit(BufferedLoad load) {
+    if (context.getRemainingTime(load.deadlineNanos()).isZero()) {
+      return Optional.of(
+          CompletableFuture.failedFuture(
+              new YardmasterException(
+                  ErrorCode.TIMEOUT, "The load timed out while it waited for a transaction")));
+    }
+    return context.findEarlierResult(load.schema().databaseId(), load.label());
   }
 
   private TableQueue getQueue(long tableId) {

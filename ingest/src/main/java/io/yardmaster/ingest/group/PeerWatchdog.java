@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Notices a paused or cut-off coordinator without the master, which may be that very coordinator. A
@@ -20,8 +22,11 @@ final class PeerWatchdog {
   static final RpcMethod<Probe, Probe> PROBE =
       new RpcMethod<>("ingest.probe", Probe.parser(), Probe.parser());
 
+  private static final Logger logger = LoggerFactory.getLogger(PeerWatchdog.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
+
+  /** Above the pauses of a busy coordinator, since a false alarm commits loads on two. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
 
   private final TransactionContext context;
   private final String address;
@@ -93,6 +98,9 @@ final class PeerWatchdog {
   private void finishCheck(boolean peerHealthy) {
     List<Consumer<Throwable>> abandoned;
     synchronized (this) {
+      if (healthy && !peerHealthy) {
+        logger.info("The coordinator at {} failed a probe; its tables' loads commit here", address);
+      }
       healthy = peerHealthy;
       checking = false;
       abandoned = peerHealthy ? List.of() : List.copyOf(pendingForwards.values());

@@ -1,12 +1,17 @@
 package io.yardmaster.ingest.group;
 
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.LoadResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -49,14 +54,21 @@ final class TableQueue {
     }
   }
 
-  /** Removes and returns the waiting loads whose deadline has passed. */
-  List<QueuedLoad> removeExpiredLoads(long nowNanos) {
-    Predicate<QueuedLoad> isExpired = queued -> nowNanos - queued.load().deadlineNanos() >= 0;
-    List<QueuedLoad> expired = streamLoads().filter(isExpired).toList();
-    if (!expired.isEmpty()) {
-      regroupLoads(streamLoads().filter(isExpired.negate()));
+  /** Removes the waiting loads for which {@code findResult} has a result, and completes them. */
+  void resolveLoads(
+      Function<BufferedLoad, Optional<CompletableFuture<LoadResult>>> findResult,
+      BiConsumer<QueuedLoad, CompletableFuture<LoadResult>> completeLoad) {
+    List<QueuedLoad> loads = streamLoads().toList();
+    List<QueuedLoad> remaining = new ArrayList<>();
+    for (QueuedLoad queued : loads) {
+      findResult
+          .apply(queued.load())
+          .ifPresentOrElse(
+              result -> completeLoad.accept(queued, result), () -> remaining.add(queued));
     }
-    return expired;
+    if (remaining.size() < loads.size()) {
+      regroupLoads(remaining.stream());
+    }
   }
 
   /** Returns for how long the oldest load into one of the partitions has waited. */
