@@ -66,6 +66,9 @@ public final class Simulation {
   private void runRounds() {
     runRequests(workload::addNodesAndDatabase);
     scheduler.runFor(POLL_INTERVAL);
+    for (int i = 0; i < scenario.deadNodeCount(); i++) {
+      cluster.destroyNode(cluster.getNodes().getLast());
+    }
     runRequests(workload::createTables);
     do {
       runRound();

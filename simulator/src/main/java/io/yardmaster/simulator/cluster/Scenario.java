@@ -12,9 +12,12 @@ import java.util.stream.Stream;
 /**
  * The parameters of one run. Each seed enables only some faults and draws its own rates, because a
  * run with everything at once rarely gets far enough for the interleavings that matter.
+ *
+ * @param deadNodeCount further nodes that register, and are lost just before the tables are created
  */
 public record Scenario(
     int nodeCount,
+    int deadNodeCount,
     int tableCount,
     Duration requestInterval,
     Duration faultInterval,
@@ -29,6 +32,7 @@ public record Scenario(
     double faultShare = scheduler.drawElement(List.of(0.25, 0.5, 1.0));
     return new Scenario(
         scheduler.getRandom().nextInt(REPLICATION_FACTOR, 7),
+        scheduler.drawBoolean(0.15) ? scheduler.getRandom().nextInt(1, 4) : 0,
         scheduler.getRandom().nextInt(1, 3),
         scheduler.drawDuration(40, 400),
         scheduler.drawDuration(200, 2_000),

@@ -142,7 +142,7 @@ public final class SimulatedCluster implements NodeHost.Peers {
     dataOrderListeners.add(listener);
   }
 
-  void destroyNode(NodeHost node) {
+  public void destroyNode(NodeHost node) {
     scheduler.traceEvent("destroying", node);
     node.wipeDisk();
     existingNodes.remove(node);

@@ -26,12 +26,7 @@ public final class MemoryStore implements KeyValueStore {
     return entries.get(key);
   }
 
-  @SuppressWarnings("MissingOverride")
-  public List<ByteString> scanPrefix(ByteString prefix, int limit) {
-    return scanPrefix(prefix, prefix, limit).stream().map(Map.Entry::getValue).toList();
-  }
-
-  @SuppressWarnings("MissingOverride")
+  @Override
   public List<Map.Entry<ByteString, ByteString>> scanPrefix(
       ByteString prefix, ByteString startKey, int limit) {
     return entries.tailMap(startKey).entrySet().stream()

@@ -22,17 +22,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Sends plain, two-phase and read-modify-write loads, and repeats their labels. */
+/** Sends plain, streaming, two-phase and read-modify-write loads, and repeats their labels. */
 record LoadClient(
     Scheduler scheduler, Client client, ClientHistory history, Duration precommitTimeout) {
   private static final String USER = "root";
   private static final int MAX_ROW_COUNT = 5;
+  private static final double STREAMING_SHARE = 0.1;
 
   /** Sends a new label once or several times, whatever the replies, as senders with timeouts do. */
   void sendRandomLoad(String tableName) {
     LabeledLoad load = history.addLoad(scheduler.drawBoolean(0.15));
     boolean conditional = !load.twoPhase && scheduler.drawBoolean(0.05);
-    Runnable attempt = () -> sendAttempt(load, tableName, conditional, _ -> {});
+    Runnable attempt =
+        () ->
+            sendAttempt(
+                load, tableName, conditional, scheduler.drawBoolean(STREAMING_SHARE), _ -> {});
     attempt.run();
     while (scheduler.drawBoolean(0.3)) {
       scheduler.schedule(scheduler.drawDuration(0.1, 3_000), attempt);
@@ -41,11 +45,20 @@ record LoadClient(
 
   /** Sends one plain load, and reports whether it became visible. */
   void sendProbe(String tableName, Consumer<Boolean> callback) {
-    sendAttempt(history.addLoad(false), tableName, false, callback);
+    sendAttempt(
+        history.addLoad(false),
+        tableName,
+        /* conditional= */ false,
+        /* streaming= */ false,
+        callback);
   }
 
   private void sendAttempt(
-      LabeledLoad load, String tableName, boolean conditional, Consumer<Boolean> callback) {
+      LabeledLoad load,
+      String tableName,
+      boolean conditional,
+      boolean streaming,
+      Consumer<Boolean> callback) {
     Attempt attempt = history.addAttempt(load);
     client.sendRequest(
         attempt,
@@ -57,7 +70,9 @@ record LoadClient(
                   .setTwoPhase(load.twoPhase)
                   .setReadVersions(conditional ? listVisibleVersions(image, table) : List.of())
                   .build();
-          return runLoad(services.loads(), request, attempt);
+          return streaming
+              ? new StreamingLoad(scheduler, services, request).loadRows(createRows(table, attempt))
+              : runLoad(services.loads(), request, attempt);
         },
         result -> {
           recordResult(attempt, result);

@@ -48,8 +48,8 @@ final class Tables {
   static PartitionDefinition definePartition(long key) {
     return PartitionDefinition.newBuilder()
         .setName("p" + key)
-        .setLowerBound(createBound(key))
-        .setUpperBound(createBound(key + 1))
+        .setLowerBound(createKey(key))
+        .setUpperBound(createKey(key + 1))
         .build();
   }
 
@@ -57,8 +57,8 @@ final class Tables {
     return partition.definition().getLowerBound().getValues(0).getIntegerValue();
   }
 
-  private static PartitionKey.Builder createBound(long key) {
-    return PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(key));
+  static PartitionKey createKey(long key) {
+    return PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(key)).build();
   }
 
   private static ColumnDefinition.Builder defineColumn(int columnId, String name) {

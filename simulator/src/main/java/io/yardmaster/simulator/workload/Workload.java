@@ -64,7 +64,9 @@ public final class Workload {
 
   public void addNodesAndDatabase() {
     List<String> addresses =
-        Stream.generate(cluster::startNewNode).limit(scenario.nodeCount()).toList();
+        Stream.generate(cluster::startNewNode)
+            .limit((long) scenario.nodeCount() + scenario.deadNodeCount())
+            .toList();
     sendCommand(
         Command.newBuilder().setAddNodes(Command.AddNodes.newBuilder().addAllAddresses(addresses)));
     sendCommand(
