@@ -9,7 +9,7 @@ import io.yardmaster.common.YardmasterException;
  *
  * <p>A table or user may hold at most a multiple of the memory that is still free, as ports do in a
  * shared-memory switch. One alone can use most of it; under contention the largest are refused
- * first, and some memory is always left for a newcomer.
+ * first, and some memory is always left for one that holds none.
  */
 final class LoadAdmission {
   /** A table stops before its user does, so that the user's other tables still get memory. */

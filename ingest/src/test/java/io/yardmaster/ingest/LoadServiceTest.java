@@ -118,18 +118,18 @@ class LoadServiceTest {
   }
 
   @Test
-  void refusesLoadIntoStuckPartitionAndAcceptsOthers() {
+  void refusesLoadIntoStalledPartitionAndAcceptsOthers() {
     master.publishes = false;
     CompletableFuture<LoadResult> first = cluster.submitLoad(0, table, "first", 1, 0);
     loop.advanceMillis(11_000);
     master.publishes = true;
 
-    CompletableFuture<LoadResult> stuck = cluster.submitLoad(0, table, "stuck", 2, 0, 1);
+    CompletableFuture<LoadResult> stalled = cluster.submitLoad(0, table, "stalled", 2, 0, 1);
     CompletableFuture<LoadResult> other = cluster.submitLoad(0, table, "other", 3, 1);
     loop.advanceMillis(10);
 
     assertThat(first.resultNow().state()).isEqualTo(TransactionState.COMMITTED);
-    assertThat(getErrorCode(stuck)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
+    assertThat(getErrorCode(stalled)).isEqualTo(ErrorCode.REPLICA_UNAVAILABLE);
     assertThat(other).isCompleted();
   }
 

@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.budget;
 
 import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class PartitionPacer {
   private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Long2ObjectMap<ReplicaHistory> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  private int rowsetLimit = Integer.MAX_VALUE;
   private double level;
   private long versionNanos;
 
@@ -42,13 +44,16 @@ final class PartitionPacer {
   }
 
   void recordReply(long nodeId, ReplicaResult result, long nowNanos) {
+    if (result.getStatus() == Status.TOO_MANY_VERSIONS) {
+      rowsetLimit = Math.clamp(result.getRowsetCount(), 1, rowsetLimit);
+    }
     replicas
         .computeIfAbsent(result.getReplicaId(), (long _) -> new ReplicaHistory(nodeId))
         .recordReply(result.getContiguousVersion(), result.getRowsetCount(), nowNanos);
   }
 
   /** Derives the next interval from the replies to a write that started at {@code startNanos}. */
-  void recordVersion(long startNanos, int rowsetLimit) {
+  void recordVersion(long startNanos) {
     List<ReplicaHistory> current =
         replicas.values().stream()
             .filter(replica -> startNanos - replica.getUpdateNanos() < CURRENT_REPLY_NANOS)

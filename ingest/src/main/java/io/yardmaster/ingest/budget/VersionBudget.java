@@ -38,7 +38,6 @@ public final class VersionBudget implements RowsetObserver {
   private final EventLoop loop;
   private final SharedNodeBudgets nodeBudgets;
   private final Long2ObjectMap<PartitionPacer> pacers = new Long2ObjectLinkedOpenHashMap<>();
-  private int rowsetLimit = Integer.MAX_VALUE;
 
   public VersionBudget(ClusterContext cluster, EventLoop loop) {
     this.loop = loop;
@@ -51,9 +50,7 @@ public final class VersionBudget implements RowsetObserver {
 
   @Override
   public void observeReplica(long partitionId, long nodeId, ReplicaResult result) {
-    if (result.getStatus() == Status.TOO_MANY_VERSIONS) {
-      rowsetLimit = Math.clamp(result.getRowsetCount(), 1, rowsetLimit);
-    } else if (result.getStatus() != Status.OK) {
+    if (result.getStatus() != Status.OK && result.getStatus() != Status.TOO_MANY_VERSIONS) {
       return;
     }
     if (pacers.isEmpty()) {
@@ -70,7 +67,7 @@ public final class VersionBudget implements RowsetObserver {
     for (long partitionId : partitionIds) {
       PartitionPacer pacer = pacers.get(partitionId);
       if (pacer != null) {
-        pacer.recordVersion(startNanos, rowsetLimit);
+        pacer.recordVersion(startNanos);
       }
     }
   }

@@ -14,12 +14,14 @@ import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** Finds the rows in one JSON body. It streams, so an outer array can have any size. */
 final class JsonRowReader {
   static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxStringLength(TextRow.MAX_BYTES)
@@ -59,7 +61,8 @@ final class JsonRowReader {
       readLines(new LineReader(input, lineDelimiter));
       return;
     }
-    try (JsonParser parser = FACTORY.createParser(input)) {
+    try (JsonParser parser =
+        FACTORY.createParser(BOMInputStream.builder().setInputStream(input).get())) {
       try {
         readDocuments(parser);
       } catch (JsonProcessingException e) {

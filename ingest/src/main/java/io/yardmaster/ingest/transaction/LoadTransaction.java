@@ -41,11 +41,20 @@ public final class LoadTransaction {
 
   /** Can be called on any thread. */
   static CompletableFuture<LoadTransaction> begin(TransactionContext context, WriteSchema schema) {
-    return context
-        .cluster()
-        .master()
-        .allocateTxnId()
-        .thenApplyAsync(txnId -> new LoadTransaction(context, schema, txnId), context.loop());
+    CompletableFuture<Long> allocation = context.cluster().master().allocateTxnId().copy();
+    if (!allocation.isDone()) {
+      context.loop().schedule(context.commitTimeout(), () -> allocation.cancel(false));
+    }
+    return allocation.handleAsync(
+        (txnId, failure) -> {
+          if (failure != null) {
+            // Whatever became of the id block, nothing of the load has been written.
+            throw new YardmasterException(
+                ErrorCode.UNAVAILABLE, "No master has granted a block of txn_ids", failure);
+          }
+          return new LoadTransaction(context, schema, txnId);
+        },
+        context.loop());
   }
 
   /** Commits the rows of several loads in one new transaction. Never throws. */

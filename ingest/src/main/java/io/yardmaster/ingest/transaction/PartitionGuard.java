@@ -19,11 +19,11 @@ import java.util.function.IntPredicate;
 
 /**
  * Refuses loads that could not become visible now. Once committed, such a load would tie its other
- * partitions to the stuck one, because a transaction becomes visible in all of them at once (S6).
+ * partitions to the stalled one, because a transaction becomes visible in all of them at once (S6).
  */
 public final class PartitionGuard {
   /** Longer than a failover, during which every partition pauses. */
-  private static final Duration STUCK_THRESHOLD = Duration.ofSeconds(5);
+  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(5);
 
   private static final int MAX_TRACKED_PARTITIONS = 10_000;
 
@@ -41,7 +41,9 @@ public final class PartitionGuard {
     this.loop = loop;
   }
 
-  /** Throws if a partition is dropped or stuck, or if one of its tablets lacks a live majority. */
+  /**
+   * Throws if a partition is dropped or stalled, or if one of its tablets lacks a live majority.
+   */
   public void checkPartitions(Collection<Long> partitionIds) {
     MetadataImage image = metadata.getImage();
     for (long partitionId : partitionIds) {
@@ -87,14 +89,14 @@ public final class PartitionGuard {
     if (partition.committedVersion() == partition.visibleVersion()) {
       return;
     }
-    if (loop.nanoTime() - trackBacklog(partition, epoch).startNanos() > STUCK_THRESHOLD.toNanos()) {
+    if (loop.nanoTime() - trackBacklog(partition, epoch).startNanos() > STALL_THRESHOLD.toNanos()) {
       throw new YardmasterException(
           ErrorCode.REPLICA_UNAVAILABLE,
           "Partition '%s' has stayed at visibleVersion=%d for over %d s, with committedVersion=%d"
               .formatted(
                   partition.definition().getName(),
                   partition.visibleVersion(),
-                  STUCK_THRESHOLD.toSeconds(),
+                  STALL_THRESHOLD.toSeconds(),
                   partition.committedVersion()));
     }
   }

@@ -56,6 +56,7 @@ class InputFormatTest {
             "{\"x\":{},\"rows\":[{\"a\":[1,2]}]}",
             "2|[1,2]"),
         arguments(JSON + " line_delimiter:;", "{\"id\":1};{\"id\":2}", "1|missing 2|missing"),
+        arguments(JSON, "\uFEFF{\"id\":1}", "1|missing"),
         arguments(JSON + " compress_type:gz", "", ""));
   }
 

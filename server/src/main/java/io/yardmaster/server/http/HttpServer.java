@@ -32,7 +32,10 @@ public final class HttpServer implements AutoCloseable {
   private static final int CORES_PER_EVENT_LOOP = 4;
 
   /** The header columns of a wide table is long. */
-  private static final int MAX_HEADER_BYTES = 64 * 1024;
+  private static final int MAX_HEADER_BYTES = 32 * 1024;
+
+  /** A connection buffers up to 96 KiB of headers and body before its load is admitted. */
+  private static final long HEAP_BYTES_PER_CONNECTION = 256 * 1024;
 
   private final HttpRouter router;
   private final Optional<SslContext> tls;
@@ -50,7 +53,12 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
     tlsRequired = settings.get(SecuritySettings.CLIENT_TLS_REQUIRED);
     idleTimeout = settings.get(HttpSettings.HTTP_IDLE_TIMEOUT);
-    connectionSlots = new Semaphore(settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
+    connectionSlots =
+        new Semaphore(
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
+                1,
+                settings.get(HttpSettings.MAX_HTTP_CONNECTIONS)));
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
