@@ -1,5 +1,7 @@
 package io.yardmaster.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -122,10 +124,13 @@ final class ExpressionBinder {
   /** A column of the FROM clause precedes an alias, unless grouping has made it unavailable. */
   private Expr bindColumn(List<String> name) {
     context.getLimits().countNameLookup(aliases.items().size());
-    SelectList.Item alias = aliases.findItem(name);
-    Field field = alias != null && repeatsColumnOfSameName(alias) ? null : block.findField(name);
-    if (alias != null && (field == null || prefersAliasTo(field))) {
-      return bindSelectItem(alias);
+    List<SelectList.Item> items = aliases.findItems(name);
+    Field field =
+        items.size() == 1 && repeatsColumnOfSameName(items.getFirst())
+            ? null
+            : block.findField(name);
+    if (!items.isEmpty() && (field == null || prefersAliasTo(field))) {
+      return bindSelectItem(requireNonNull(aliases.findItem(name)));
     }
     if (field != null) {
       return field.value();

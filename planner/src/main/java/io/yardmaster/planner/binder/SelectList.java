@@ -72,17 +72,26 @@ record SelectList(List<SelectList.Item> items) {
   }
 
   @Nullable Item findItem(List<String> name) {
-    Item match = null;
-    for (Item item : name.size() == 1 ? items : List.<Item>of()) {
-      if (!item.name().equalsIgnoreCase(name.getFirst())) {
-        continue;
-      }
-      if (match != null && (item.source() == null || !item.source().equals(match.source()))) {
-        throw Field.createAmbiguityError(item.name());
-      }
-      match = item;
+    List<Item> matches = findItems(name);
+    if (matches.size() > 1) {
+      throw Field.createAmbiguityError(name.getFirst());
     }
-    return match;
+    return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /** Returns the items called {@code name}. Repetitions of the first one's column are left out. */
+  List<Item> findItems(List<String> name) {
+    List<Item> matches = new ArrayList<>();
+    for (Item item : name.size() == 1 ? items : List.<Item>of()) {
+      boolean isRepetition =
+          !matches.isEmpty()
+              && item.source() != null
+              && item.source().equals(matches.getFirst().source());
+      if (item.name().equalsIgnoreCase(name.getFirst()) && !isRepetition) {
+        matches.add(item);
+      }
+    }
+    return matches;
   }
 
   /**
