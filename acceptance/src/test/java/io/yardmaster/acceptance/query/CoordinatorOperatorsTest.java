@@ -83,7 +83,7 @@ class CoordinatorOperatorsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ORDER BY id", "PARTITION BY hub, note ORDER BY weight DESC, id"})
-  void numbersRowsAndFindsNeighbours(String window) throws SQLException {
+  void numbersRowsAndFindsNeighbors(String window) throws SQLException {
     assertSameWindowResults(
         window,
         "row_number()",

@@ -10,7 +10,7 @@ record DispatchServices(
     StorageClient storageClient,
     EventLoop eventLoop,
     RandomGenerator random,
-    NodeRanking ranking,
+    NodeResponsiveness responsiveness,
     ReplicaSelector selector,
     HedgePolicy hedgePolicy,
     Counter fragmentCounter,

@@ -140,7 +140,9 @@ final class RemoteFragment {
 
   /** The master's word is confirmed by a call, since it may be the master that is cut off. */
   void failIfNodeIsDead() {
-    if (!running || probing || services.ranking().getRank(scan.nodeId()) != NodeRanking.Rank.DEAD) {
+    if (!running
+        || probing
+        || services.responsiveness().getRank(scan.nodeId()) != NodeResponsiveness.Rank.DEAD) {
       return;
     }
     probing = true;
@@ -216,7 +218,7 @@ final class RemoteFragment {
     if (!faults.isEmpty()) {
       faults.forEach(group.getContext().failures()::addReplica);
       if (!isAwaitingPublish(faults)) {
-        services.ranking().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+        services.responsiveness().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
       }
       fail(ErrorCode.UNAVAILABLE, reason);
       return;
@@ -247,7 +249,7 @@ final class RemoteFragment {
 
   private void failNode(String reason) {
     group.getContext().failures().addNode(scan.nodeId(), reason);
-    services.ranking().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
+    services.responsiveness().penalizeNode(scan.nodeId(), FAILURE_PENALTY);
     fail(ErrorCode.UNAVAILABLE, reason);
   }
 

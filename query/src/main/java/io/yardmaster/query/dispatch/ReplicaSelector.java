@@ -3,7 +3,7 @@ package io.yardmaster.query.dispatch;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.query.dispatch.NodeRanking.Rank;
+import io.yardmaster.query.dispatch.NodeResponsiveness.Rank;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -46,11 +46,11 @@ final class ReplicaSelector {
     }
   }
 
-  private final NodeRanking ranking;
+  private final NodeResponsiveness responsiveness;
   private final RandomGenerator random;
 
-  ReplicaSelector(NodeRanking ranking, RandomGenerator random) {
-    this.ranking = ranking;
+  ReplicaSelector(NodeResponsiveness responsiveness, RandomGenerator random) {
+    this.responsiveness = responsiveness;
     this.random = random;
   }
 
@@ -92,7 +92,8 @@ final class ReplicaSelector {
     TreeMap<Rank, List<Long>> nodeIdsByRank =
         context.image().nodes().keySet().stream()
             .filter(nodeId -> !context.failures().containsNode(nodeId))
-            .collect(Collectors.groupingBy(ranking::getRank, TreeMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(responsiveness::getRank, TreeMap::new, Collectors.toList()));
     if (nodeIdsByRank.isEmpty()) {
       throw new YardmasterException(
           ErrorCode.REPLICA_UNAVAILABLE, "Every storage node has failed a fragment of the query");
@@ -112,7 +113,7 @@ final class ReplicaSelector {
           slot++) {
         candidates.computeIfAbsent(
                 layout.getNodeId(slot),
-                (long nodeId) -> new Candidate(ranking.getRank(nodeId), random.nextInt()))
+                (long nodeId) -> new Candidate(responsiveness.getRank(nodeId), random.nextInt()))
             .unassignedTabletCount++;
       }
     }

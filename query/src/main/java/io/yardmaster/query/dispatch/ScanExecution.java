@@ -1,5 +1,7 @@
 package io.yardmaster.query.dispatch;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Counter;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.Page;
@@ -54,11 +56,11 @@ final class ScanExecution {
   }
 
   private List<Attempt> createAttempts(
-      List<TabletScan> tablets, @Nullable Attempt parent, LongSet slowNodeIds) {
+      List<TabletScan> tablets, @Nullable Attempt parent, LongSet excludedNodeIds) {
     List<Attempt> attempts = new ArrayList<>();
     for (NodeScan scan :
-        services.selector().assignTablets(tablets, group.getContext(), slowNodeIds)) {
-      attempts.add(new Attempt(group.createFragment(scan), parent, slowNodeIds));
+        services.selector().assignTablets(tablets, group.getContext(), excludedNodeIds)) {
+      attempts.add(new Attempt(group.createFragment(scan), parent, excludedNodeIds));
     }
     return attempts;
   }
@@ -94,8 +96,8 @@ final class ScanExecution {
     private final RemoteFragment fragment;
     private final @Nullable Attempt parent;
 
-    /** The nodes on which an ancestor still reads these tablets. */
-    private final LongSet slowNodeIds;
+    /** The nodes on which an ancestor is slow or ran out of memory. */
+    private final LongSet excludedNodeIds;
 
     private final long startNanos = services.eventLoop().nanoTime();
     private List<Attempt> replacements = List.of();
@@ -103,10 +105,10 @@ final class ScanExecution {
     private boolean hedged;
     private boolean failed;
 
-    Attempt(RemoteFragment fragment, @Nullable Attempt parent, LongSet slowNodeIds) {
+    Attempt(RemoteFragment fragment, @Nullable Attempt parent, LongSet excludedNodeIds) {
       this.fragment = fragment;
       this.parent = parent;
-      this.slowNodeIds = slowNodeIds;
+      this.excludedNodeIds = excludedNodeIds;
     }
 
     void start() {
@@ -129,15 +131,7 @@ final class ScanExecution {
         return;
       }
       hedged = true;
-      LongSet excludedNodeIds = new LongArraySet(slowNodeIds);
-      excludedNodeIds.add(fragment.getScan().nodeId());
-      try {
-        replacements = createAttempts(fragment.getScan().tablets(), this, excludedNodeIds);
-      } catch (YardmasterException _) {
-        return; // A tablet has no other replica, so the slow fragment is its only source.
-      }
-      services.hedgeCounter().increment();
-      replacements.forEach(Attempt::start);
+      tryOtherNodes(services.hedgeCounter());
     }
 
     private void handleFirstPage(Page page) {
@@ -147,24 +141,53 @@ final class ScanExecution {
     }
 
     private void handleFailure(YardmasterException failure) {
-      // Other queries may have filled the node's memory, which justifies one retry.
-      boolean isRetryable =
-          failure.getCode() == ErrorCode.UNAVAILABLE
-              || (failure.getCode() == ErrorCode.MEMORY_LIMIT && parent == null);
-      if (!isRetryable || !answer.isEmpty()) {
+      if (!answer.isEmpty()) {
         group.fail(failure);
         return;
       }
       failed = true;
-      if (replacements.isEmpty()) {
-        retry();
+      if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+        if (replacements.isEmpty()) {
+          retry();
+        }
+      } else if (failure.getCode() != ErrorCode.MEMORY_LIMIT || !surviveMemoryLimit()) {
+        group.fail(failure);
       }
+    }
+
+    /** Other queries may have filled the node's memory, which justifies one try on other nodes. */
+    private boolean surviveMemoryLimit() {
+      if (parent == null) {
+        return !replacements.isEmpty() || tryOtherNodes(services.retryCounter());
+      }
+      for (Attempt ancestor = parent; ancestor != null; ancestor = ancestor.parent) {
+        if (!ancestor.failed) {
+          ancestor.cancelReplacements();
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Starts replacements, unless this fragment is the only source of some tablet. */
+    @CanIgnoreReturnValue
+    private boolean tryOtherNodes(Counter counter) {
+      LongSet nodeIds = new LongArraySet(excludedNodeIds);
+      nodeIds.add(fragment.getScan().nodeId());
+      try {
+        replacements = createAttempts(fragment.getScan().tablets(), this, nodeIds);
+      } catch (YardmasterException _) {
+        return false;
+      }
+      counter.increment();
+      replacements.forEach(Attempt::start);
+      return true;
     }
 
     /** Terminates, because each failure has ruled out at least one replica. */
     private void retry() {
       try {
-        replacements = createAttempts(fragment.getScan().tablets(), this, slowNodeIds);
+        replacements = createAttempts(fragment.getScan().tablets(), this, excludedNodeIds);
       } catch (YardmasterException refusal) {
         if (parent == null) {
           throw refusal;
@@ -189,7 +212,7 @@ final class ScanExecution {
       }
       if (!failed) {
         services.hedgePolicy().recordLatency(getAgeNanos());
-        services.ranking().penalizeNode(fragment.getScan().nodeId(), SLOW_NODE_PENALTY);
+        services.responsiveness().penalizeNode(fragment.getScan().nodeId(), SLOW_NODE_PENALTY);
         fragment.cancel();
       }
       complete(replacements.stream().flatMap(replacement -> replacement.answer.stream()).toList());

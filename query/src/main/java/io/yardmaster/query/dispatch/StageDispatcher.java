@@ -27,14 +27,14 @@ public final class StageDispatcher {
       LongPredicate isNodeAlive,
       EventLoop eventLoop,
       RandomGenerator random) {
-    NodeRanking ranking = new NodeRanking(isNodeAlive, eventLoop);
+    NodeResponsiveness responsiveness = new NodeResponsiveness(isNodeAlive, eventLoop);
     services =
         new DispatchServices(
             storageClient,
             eventLoop,
             random,
-            ranking,
-            new ReplicaSelector(ranking, random),
+            responsiveness,
+            new ReplicaSelector(responsiveness, random),
             new HedgePolicy(),
             meterRegistry.counter("yardmaster.query.fragments"),
             meterRegistry.counter("yardmaster.query.scan.retries"),

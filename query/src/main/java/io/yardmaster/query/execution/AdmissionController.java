@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
@@ -54,13 +55,17 @@ final class AdmissionController {
           }
         });
     int tabletCount = PartitionScan.countTablets(partitions);
-    if (tabletCount <= 1) {
+    boolean hasManyRows = PartitionScan.estimateRowCount(partitions) > largeRowCount;
+    if (tabletCount <= 1 && (!hasManyRows || hasEquality(partitions.getFirst()))) {
       return null;
     }
-    return tabletCount > largeTabletCount
-            || PartitionScan.estimateRowCount(partitions) > largeRowCount
-        ? largeQueries
-        : smallQueries;
+    return tabletCount > largeTabletCount || hasManyRows ? largeQueries : smallQueries;
+  }
+
+  private static boolean hasEquality(PartitionScan scan) {
+    return scan.conjuncts().stream()
+        .anyMatch(
+            conjunct -> conjunct instanceof Expr.Call call && call.function().equals("equal"));
   }
 
   private static void registerGauges(

@@ -41,7 +41,7 @@ final class PartitionedStage {
     this.types = types;
   }
 
-  /** Neighbouring partitions mostly have the same fragment, which is then encoded once. */
+  /** Neighboring partitions mostly have the same fragment, which is then encoded once. */
   Branch createBranch(PartitionScan scan) {
     long partitionId = scan.partition().id();
     if (previous != null

@@ -122,6 +122,9 @@ final class RunningQuery implements QueryResult {
 
   /** Throws {@code failure} unless another attempt may succeed. */
   private void prepareRestart(YardmasterException failure) {
+    if (failure.getCode() == ErrorCode.EVALUATION_ERROR && feedback.revokeEagerAggregations()) {
+      return;
+    }
     if (failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE
         && refusalCount < REFUSAL_BACKOFFS.size()) {
       control.sleep(REFUSAL_BACKOFFS.get(refusalCount++));

@@ -36,8 +36,8 @@ final class AnalyticFunctions {
       case PERCENT_RANK ->
           computeFractions(rows::getPeerStart, row -> Math.max(1, getPartitionSize(row) - 1));
       case CUME_DIST -> computeFractions(rows::getPeerEnd, this::getPartitionSize);
-      case LAG -> selectNeighbours(-1);
-      case LEAD -> selectNeighbours(1);
+      case LAG -> selectNeighbors(-1);
+      case LEAD -> selectNeighbors(1);
       case FIRST_VALUE -> selectInFrames(row -> rows.getFrameStart(row, call.frame()));
       case LAST_VALUE -> selectInFrames(row -> rows.getFrameEnd(row, call.frame()) - 1L);
       case NTH_VALUE ->
@@ -76,12 +76,12 @@ final class AnalyticFunctions {
         + (isInLargeTile ? index / (smallTileSize + 1) : (index - largeTileCount) / smallTileSize);
   }
 
-  private Vector selectNeighbours(int direction) {
+  private Vector selectNeighbors(int direction) {
     VectorBuilder results = new VectorBuilder(call.type(), rowCount);
     for (int row = 0; row < rowCount; row++) {
-      long neighbour = LongMath.saturatedAdd(row, direction * getArgument(1).getLong(row));
-      if (neighbour >= rows.getPartitionStart(row) && neighbour < rows.getPartitionEnd(row)) {
-        results.appendFrom(getArgument(0), (int) neighbour);
+      long neighbor = LongMath.saturatedAdd(row, direction * getArgument(1).getLong(row));
+      if (neighbor >= rows.getPartitionStart(row) && neighbor < rows.getPartitionEnd(row)) {
+        results.appendFrom(getArgument(0), (int) neighbor);
       } else {
         results.appendFrom(getArgument(2), row);
       }

@@ -113,6 +113,7 @@ public final class Fragmenter {
     EagerAggregation eager =
         isLarge ? null : EagerAggregation.tryRewrite(aggregate, this::findDimension);
     if (eager != null) {
+      feedback.addEagerAggregation(aggregate);
       Subplan facts =
           addProject(distribute(eager.factProject().input(), false), eager.factProject());
       return addAggregate(facts, eager.partial())

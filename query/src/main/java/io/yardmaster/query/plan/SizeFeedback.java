@@ -1,8 +1,10 @@
 package io.yardmaster.query.plan;
 
 import io.yardmaster.planner.plan.LogicalPlan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -14,6 +16,20 @@ import java.util.Set;
 public final class SizeFeedback {
   private final Set<LogicalPlan> largeOperators =
       Collections.newSetFromMap(new IdentityHashMap<>(2));
+
+  private final List<LogicalPlan> eagerAggregates = new ArrayList<>();
+
+  /**
+   * Rules out the aggregations below joins that the last plan had, and returns whether it had any.
+   * They also evaluate rows that the join drops, and an overflow in those must not fail the query.
+   */
+  public boolean revokeEagerAggregations() {
+    return largeOperators.addAll(eagerAggregates);
+  }
+
+  void addEagerAggregation(LogicalPlan aggregate) {
+    eagerAggregates.add(aggregate);
+  }
 
   public void markLarge(LogicalPlan operator) {
     largeOperators.add(operator);

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DistributedQueryExecutorTest {
   private final TestWarehouse warehouse = new TestWarehouse();
@@ -268,6 +269,33 @@ class DistributedQueryExecutorTest {
 
     assertFails(() -> limited.runQuery(plan), ErrorCode.MEMORY_LIMIT, "maxQueryMemoryBytes");
     limited.assertNothingLeaked();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEALTHY", "SLOW"})
+  void survivesOneNodeWithoutMemory(Behavior behaviorOfOthers) {
+    fixture.nodes.exhaustMemory(1);
+    fixture.nodes.setBehavior(behaviorOfOthers, 2, 3);
+
+    for (int repetition = 0; repetition < 20; repetition++) {
+      assertCorrectResult(fixture, scanTable(hubs));
+    }
+
+    assertThat(fixture.nodes.takeExecuteRequests()).anyMatch(request -> request.getNodeId() == 1);
+  }
+
+  @Test
+  void ignoresAnOverflowInFactsThatTheJoinDrops() {
+    Expr product =
+        Plans.createCall("multiply", Plans.createColumn(HUB), Plans.createConstant(Long.MAX_VALUE));
+    LogicalPlan joined =
+        joinOnHub(scanTable(events), scanTable(hubs, compareColumn(ID, "greater", 20)));
+    LogicalPlan plan =
+        new LogicalPlan.Aggregate(
+            new LogicalPlan.Project(joined, List.of(product)), List.of(0), List.of(), 1);
+
+    assertThat(fixture.runQuery(plan)).isEmpty();
+    assertThat(fixture.getCount("yardmaster.query.restarts")).isEqualTo(1);
   }
 
   @Test

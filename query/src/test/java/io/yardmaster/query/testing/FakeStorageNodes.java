@@ -42,6 +42,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,6 +77,7 @@ public final class FakeStorageNodes implements StorageClient {
   private final EventLoop eventLoop;
   private final Map<Long, Behavior> behaviors = new ConcurrentHashMap<>();
   private final Map<FragmentKey, Fragment> fragments = new ConcurrentHashMap<>();
+  private final Set<Long> exhaustedNodeIds = ConcurrentHashMap.newKeySet();
   private final Queue<Request> executeRequests = new ConcurrentLinkedQueue<>();
 
   public FakeStorageNodes(TestWarehouse warehouse, EventLoop eventLoop) {
@@ -89,6 +91,11 @@ public final class FakeStorageNodes implements StorageClient {
 
   public void setBehaviorOfAll(Behavior behavior) {
     setBehavior(behavior, LongStream.rangeClosed(1, TestWarehouse.NODE_COUNT).toArray());
+  }
+
+  /** Makes the node refuse fragments with {@code MEMORY_LIMIT}. */
+  public void exhaustMemory(long nodeId) {
+    exhaustedNodeIds.add(nodeId);
   }
 
   /** Returns the ExecuteFragment requests since the last call. */
@@ -157,6 +164,9 @@ public final class FakeStorageNodes implements StorageClient {
     }
     if (request.hasGetCounters()) {
       return reply.build();
+    }
+    if (exhaustedNodeIds.contains(request.getNodeId())) {
+      return reply.setStatus(Status.MEMORY_LIMIT).build();
     }
     if (behavior == Behavior.BUSY) {
       return reply.setStatus(Status.BUSY).build();

@@ -10,7 +10,7 @@ import java.util.function.LongPredicate;
  * Ranks nodes by how likely they are to answer a scan quickly. It only orders the choice among
  * replicas: a node of the worst rank is still tried if no other holds the tablet. Thread-safe.
  */
-final class NodeRanking {
+final class NodeResponsiveness {
   /** From best to worst. */
   enum Rank {
     HEALTHY,
@@ -22,7 +22,7 @@ final class NodeRanking {
   private final EventLoop clock;
   private final Map<Long, Long> penaltyEndNanosByNodeId = new ConcurrentHashMap<>();
 
-  NodeRanking(LongPredicate isNodeAlive, EventLoop clock) {
+  NodeResponsiveness(LongPredicate isNodeAlive, EventLoop clock) {
     this.isNodeAlive = isNodeAlive;
     this.clock = clock;
   }
