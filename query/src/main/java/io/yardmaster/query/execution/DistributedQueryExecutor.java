@@ -43,8 +43,9 @@ public final class DistributedQueryExecutor implements QueryExecutor {
       MeterRegistry meterRegistry,
       StorageClient storageClient,
       LongPredicate isNodeAlive,
-      EventLoop eventLoop,
+      EventLoop timerLoop,
       RandomGenerator random) {
+    EventLoop eventLoop = new DeferringEventLoop(timerLoop);
     QueryMemory memory =
         new QueryMemory(
             Runtime.getRuntime().maxMemory() / 100 * settings.get(QuerySettings.MEMORY_PERCENT));

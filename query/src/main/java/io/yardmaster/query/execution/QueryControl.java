@@ -61,10 +61,17 @@ final class QueryControl {
       Thread thread = Thread.currentThread();
       waitingThread = thread;
       var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
-      while (!future.isDone()) {
-        long nowNanos = clock.nanoTime();
-        throwIfStopped(nowNanos);
-        LockSupport.parkNanos(future, deadlineNanos - nowNanos);
+      // A timed park of a virtual thread would wake the JDK's timer thread.
+      EventLoop.Cancellable alarm =
+          clock.schedule(
+              Duration.ofNanos(deadlineNanos - clock.nanoTime()), () -> LockSupport.unpark(thread));
+      try {
+        while (!future.isDone()) {
+          throwIfStopped(clock.nanoTime());
+          LockSupport.park(future);
+        }
+      } finally {
+        alarm.cancel();
       }
       waitingThread = null;
       sliceStartNanos = clock.nanoTime();
