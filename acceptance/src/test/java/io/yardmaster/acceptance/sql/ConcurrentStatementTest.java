@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that race with, cancel or outlast others. */
 @Timeout(120)
@@ -58,6 +60,33 @@ class ConcurrentStatementTest {
 
       assertThat(executeSql(connection, "SELECT total FROM counters WHERE id = 1"))
           .containsExactly("30");
+    }
+  }
+
+  /** Each INSERT writes partition 0, which has rows, and one that has never had any. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITION BY RANGE(n) (FROM (0) TO (20) INTERVAL 1)",
+        "AUTO PARTITION BY LIST(n) ()"
+      })
+  void deleteRemovesAllOrNoneOfAConcurrentLoad(String partitioning) throws Exception {
+    try (Connection loader = database.openConnection(0);
+        Connection deleter = database.openConnection(1)) {
+      executeSql(
+          loader,
+          "CREATE TABLE events (n INT NOT NULL, load_id INT) %s DISTRIBUTED BY HASH(n) BUCKETS 1"
+              .formatted(partitioning));
+      executeSql(loader, "INSERT INTO events VALUES (0, 0), (0, 0)");
+      for (int loadId = 1; loadId < 20; loadId++) {
+        String insert = "INSERT INTO events VALUES (0, %1$d), (%1$d, %1$d)".formatted(loadId);
+        Future<?> load = threads.submit(() -> executeSql(loader, insert));
+        executeSql(deleter, "DELETE FROM events WHERE load_id = " + loadId);
+        load.get();
+      }
+
+      assertThat(executeSql(loader, "SELECT count(*) FROM events GROUP BY load_id"))
+          .containsOnly("2");
     }
   }
 

@@ -27,13 +27,28 @@ record PartitionSelector(MetadataImage image, Table table) {
                 node instanceof LogicalPlan.Scan scan && scan.tableId() == table.id()
                     ? selectPartitions(scan.partitionNames(), scan.columns(), scan.predicate())
                     : Stream.empty())
-        .map(
-            partition ->
-                PartitionVersion.newBuilder()
-                    .setPartitionId(partition.id())
-                    .setVersion(partition.visibleVersion())
-                    .build())
+        .map(partition -> createVersion(partition, partition.visibleVersion()))
         .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the versions that must still be current when a delete predicate commits in {@code
+   * targets}. A concurrent load into a target and into a partition that was skipped as empty would
+   * otherwise lose only part of its rows.
+   *
+   * <p>Either side detects such a load. The empty partitions rarely conflict, but cannot stand for
+   * those that loads have yet to create. A retry names the targets too, because only a commit with
+   * read versions passes the master's hold.
+   */
+  List<PartitionVersion> findDeletePreconditions(List<Partition> targets, boolean isRetry) {
+    Stream<Partition> partitions =
+        isRetry || table.definition().getPartitioning().getAutomatic()
+            ? targets.stream()
+            : Tables.getPartitions(image, table, List.of()).stream()
+                .filter(partition -> partition.committedVersion() == Partition.INITIAL_VERSION);
+    return partitions
+        .map(partition -> createVersion(partition, partition.committedVersion()))
         .toList();
   }
 
@@ -57,5 +72,9 @@ record PartitionSelector(MetadataImage image, Table table) {
                 matchingIds.contains(partition.id())
                     || (partition.isEmpty()
                         && partition.committedVersion() > Partition.INITIAL_VERSION));
+  }
+
+  private static PartitionVersion createVersion(Partition partition, long version) {
+    return PartitionVersion.newBuilder().setPartitionId(partition.id()).setVersion(version).build();
   }
 }

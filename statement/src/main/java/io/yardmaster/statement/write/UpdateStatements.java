@@ -65,10 +65,15 @@ public final class UpdateStatements {
 
   /** Sets {@code assignments} in the rows of {@code source} that satisfy {@code condition}. */
   private record Rewrite(
-      TableName name,
       TableReference.NamedTable source,
       Map<String, SqlExpression> assignments,
       @Nullable SqlExpression condition) {}
+
+  /** One attempt of a statement, at the context's current snapshot. */
+  @FunctionalInterface
+  private interface Attempt {
+    StatementResult execute(Table table, boolean isRetry);
+  }
 
   private final StatementContext context;
   private final QueryRunner queries;
@@ -86,7 +91,8 @@ public final class UpdateStatements {
     TableName name = context.resolveTableName(statement.qualifiedName());
     Map<String, SqlExpression> assignments = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (ColumnAssignmentContext assignment : statement.columnAssignment()) {
-      String column = decodeName(assignment.qualifiedName()).getLast();
+      String column =
+          resolveAssignedColumn(decodeName(assignment.qualifiedName()), name, statement.alias);
       checkValid(
           assignments.put(column, trees.buildExpression(assignment.expression())) == null,
           "Column '%s' is assigned twice",
@@ -94,14 +100,31 @@ public final class UpdateStatements {
     }
     SqlExpression condition =
         statement.where == null ? null : trees.buildExpression(statement.where);
-    return rewriteRows(
-        new Rewrite(name, createSource(name, List.of(), statement.alias), assignments, condition));
+    Rewrite rewrite =
+        new Rewrite(createSource(name, List.of(), statement.alias), assignments, condition);
+    return retryOnConflict(name, (table, _) -> attemptRewrite(rewrite, table));
+  }
+
+  private static String resolveAssignedColumn(
+      List<String> nameParts, TableName table, @Nullable IdentifierContext alias) {
+    String expectedQualifier = alias == null ? table.table() : decodeIdentifier(alias);
+    if (nameParts.size() > 1
+        && !nameParts.get(nameParts.size() - 2).equalsIgnoreCase(expectedQualifier)) {
+      throw createError(
+          ErrorCode.COLUMN_NOT_FOUND, "Unknown column '%s'", String.join(".", nameParts));
+    }
+    return nameParts.getLast();
   }
 
   /** A delete predicate reads nothing, so it reports 0 affected rows, as in Doris. */
   public StatementResult deleteRows(DeleteStatementContext statement) {
     TableName name = context.resolveTableName(statement.qualifiedName());
-    Table table = context.getTable(Privilege.LOAD_PRIV, name);
+    return retryOnConflict(
+        name, (table, isRetry) -> attemptDelete(statement, name, table, isRetry));
+  }
+
+  private StatementResult attemptDelete(
+      DeleteStatementContext statement, TableName name, Table table, boolean isRetry) {
     checkValid(
         statement.where != null,
         "DELETE needs a WHERE clause; use TRUNCATE TABLE to remove all rows");
@@ -122,32 +145,37 @@ public final class UpdateStatements {
                     definition.getKeyModel() == KeyModel.DUPLICATE
                         ? definition.getColumnsList()
                         : Tables.getKeyColumns(definition)));
-    if (predicate.isPresent()) {
-      LoadRequest request = SqlLoads.createRequest(table, context).build();
-      List<Long> partitionIds =
-          new PartitionSelector(context.getImage(), table)
+    // A predicate also removes a row's sequence value (W5), so an outdated load would restore it.
+    if (predicate.isPresent() && Tables.findSequenceColumn(definition).isEmpty()) {
+      PartitionSelector selector = new PartitionSelector(context.getImage(), table);
+      List<Partition> partitions =
+          selector
               .selectPartitions(
                   partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
-              .map(Partition::id)
               .toList();
+      LoadRequest request =
+          SqlLoads.createRequest(table, context)
+              .setReadVersions(selector.findDeletePreconditions(partitions, isRetry))
+              .build();
+      List<Long> partitionIds = partitions.stream().map(Partition::id).toList();
       return SqlLoads.awaitCommit(
           loads.deleteRows(request, partitionIds, predicate.get()), request, 0, context);
     }
     if (definition.getKeyModel() != KeyModel.UNIQUE) {
       throw createError(
           ErrorCode.NOT_SUPPORTED,
-          "DELETE on a table with %s KEY supports only %s compared with constants (=, !=, <, <=, >, >=, [NOT] IN, IS [NOT] NULL), joined by AND",
+          "DELETE on a table with %s KEY supports only %s compared with non-NULL constants of their own type (=, !=, <, <=, >, >=, [NOT] IN, IS [NOT] NULL), joined by AND",
           definition.getKeyModel(),
           definition.getKeyModel() == KeyModel.AGGREGATE ? "key columns" : "columns");
     }
     String marker =
         definition.getColumns(table.getColumnIndex(definition.getDeleteMarkerColumnId())).getName();
-    return rewriteRows(
+    return attemptRewrite(
         new Rewrite(
-            name,
             createSource(name, partitionNames, statement.alias),
             Map.of(marker, new SqlExpression.Constant(true)),
-            condition));
+            condition),
+        table);
   }
 
   private Optional<Expr> compileCondition(SqlExpression condition, TableDefinition table) {
@@ -165,12 +193,12 @@ public final class UpdateStatements {
     }
   }
 
-  private StatementResult rewriteRows(Rewrite rewrite) {
+  private StatementResult retryOnConflict(TableName name, Attempt statement) {
     for (int attempt = 1; ; attempt++) {
-      Table table = context.getTable(Privilege.LOAD_PRIV, rewrite.name());
+      Table table = context.getTable(Privilege.LOAD_PRIV, name);
       Duration holdEnd = context.getElapsedTime().plus(COMMIT_HOLD_TIME);
       try {
-        return attemptRewrite(rewrite, table);
+        return statement.execute(table, /* isRetry= */ attempt > 1);
       } catch (YardmasterException e) {
         boolean outlastedHold = attempt > 1 && context.getElapsedTime().compareTo(holdEnd) > 0;
         if (e.getCode() != ErrorCode.CONFLICT || outlastedHold || attempt == MAX_ATTEMPTS) {
