@@ -148,22 +148,30 @@ public final class ReplicaAudit {
         .findFirst();
   }
 
-  private static Optional<String> findDivergentTablet(List<Replica> replicas) throws IOException {
+  /**
+   * Scans past the first finding, because a node learns of a corrupt replica only by reading it.
+   */
+  private static Optional<String> findDivergentTablet(List<Replica> replicas) {
     Map<TabletVersion, Long> expectedHashes = new HashMap<>();
+    List<String> findings = new ArrayList<>();
     for (List<Replica> group :
         groupReplicas(replicas, replica -> List.of(replica.node(), replica.info().getTableId()))) {
-      Long2LongOpenHashMap hashes = hashContents(group);
-      for (Replica replica : group) {
-        TabletVersion key =
-            new TabletVersion(replica.info().getTabletId(), replica.info().getContiguousVersion());
-        long hash = hashes.get(key.tabletId());
-        if (expectedHashes.computeIfAbsent(key, _ -> hash) != hash) {
-          return Optional.of(
-              "%s differs from another replica of %s".formatted(replica.node(), key));
+      try {
+        Long2LongOpenHashMap hashes = hashContents(group);
+        for (Replica replica : group) {
+          TabletVersion key =
+              new TabletVersion(
+                  replica.info().getTabletId(), replica.info().getContiguousVersion());
+          long hash = hashes.get(key.tabletId());
+          if (expectedHashes.computeIfAbsent(key, _ -> hash) != hash) {
+            findings.add("%s differs from another replica of %s".formatted(replica.node(), key));
+          }
         }
+      } catch (IOException e) {
+        findings.add(e.toString());
       }
     }
-    return Optional.empty();
+    return findings.stream().findFirst();
   }
 
   /** Returns, by tablet, a hash that ignores row order. The replicas share a node and a table. */
