@@ -114,6 +114,7 @@ public final class SpaceReclaimer {
     if (blocks.isEmpty()) {
       return;
     }
+    store.commit(); // The state refers to blocks before they are synced, and so readable.
     try (Store.BlockWriter writer = store.openBlockWriter()) {
       Map<Block, Long> newAddresses = new HashMap<>();
       for (Block block : blocks) {

@@ -1,0 +1,154 @@
+package io.yardmaster.master.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.StorageNode;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+class RebalancerTest {
+  private static final int BUCKET_COUNT = 4;
+
+  @Test
+  void fillsNewNodesEvenlyAndThenStops() {
+    MetadataImage image = createImage(6, 60, _ -> 1);
+
+    MetadataImage balanced = rebalance(image, 6, new WriteRates(image, 0));
+
+    assertThat(ReplicaPlacer.countReplicas(balanced).values().toIntArray())
+        .hasSize(6)
+        .containsOnly(120);
+    assertThat(balanced.partitions().values())
+        .allSatisfy(
+            partition ->
+                assertThat(
+                        partition.layout().getTablets().stream()
+                            .flatMap(tablet -> tablet.replicas().stream())
+                            .map(Replica::nodeId)
+                            .distinct())
+                    .hasSize(3));
+  }
+
+  @Test
+  void spreadsBusyPartitionsOverBalancedNodes() {
+    MetadataImage image = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
+    WriteRates rates = new WriteRates(image, 0);
+    LongStream.rangeClosed(1, 4)
+        .forEach(partitionId -> rates.ratesByPartition().put(partitionId, 4));
+
+    MetadataImage balanced = rebalance(image, 6, rates);
+
+    assertThat(balanced.nodes().keySet())
+        .allSatisfy(
+            nodeId ->
+                assertThat(
+                        LongStream.rangeClosed(1, 4)
+                            .filter(id -> balanced.getPartition(id).layout().hasReplicaOn(nodeId)))
+                    .hasSize(2));
+  }
+
+  @Test
+  void movesReplicasOffFullNode() {
+    MetadataImage image = createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4);
+
+    assertThat(planMoves(image, 5, new WriteRates(image, 0)))
+        .isNotEmpty()
+        .allMatch(move -> move.sourceNodeId() == 6);
+  }
+
+  private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
+    List<StorageNode> nodes = List.copyOf(image.nodes().values());
+    return new Rebalancer(image, nodes, nodes.subList(0, destinationCount), BUCKET_COUNT)
+        .planMoves(rates);
+  }
+
+  private static MetadataImage rebalance(
+      MetadataImage initialImage, int destinationCount, WriteRates rates) {
+    MetadataImage image = initialImage;
+    for (int round = 0; round < 10; round++) {
+      List<Move> moves = planMoves(image, destinationCount, rates);
+      if (moves.isEmpty()) {
+        return image;
+      }
+      for (Move move : moves) {
+        Partition partition = image.getPartition(move.tablet().partitionId());
+        long tabletId = partition.layout().getTabletId(move.tablet().bucket());
+        // These tests use node ids as replica ids.
+        Replica replica =
+            new Replica(
+                move.destination().getId(), move.destination().getId(), ReplicaState.VOTING);
+        TabletLayout layout =
+            partition
+                .layout()
+                .mapTablets(
+                    0,
+                    tablet ->
+                        tablet.id() == tabletId
+                            ? tablet.withoutReplica(move.sourceNodeId()).withReplica(replica)
+                            : tablet);
+        image =
+            createImage(
+                image.nodes(),
+                image.partitions().plus(partition.id(), partition.withLayout(layout)));
+      }
+    }
+    throw new AssertionError("Rebalancing did not converge in 10 rounds");
+  }
+
+  /** Places each partition on three consecutive nodes. */
+  private static MetadataImage createImage(
+      int nodeCount, int partitionCount, LongUnaryOperator getFirstNodeId) {
+    PSortedMap<Long, StorageNode> nodes = TreePMap.empty();
+    for (long id = 1; id <= nodeCount; id++) {
+      nodes =
+          nodes.plus(id, StorageNode.newBuilder().setId(id).setAddress("host" + id + ":1").build());
+    }
+    PSortedMap<Long, Partition> partitions = TreePMap.empty();
+    for (long id = 1; id <= partitionCount; id++) {
+      long firstNodeId = getFirstNodeId.applyAsLong(id);
+      List<Replica> replicas =
+          LongStream.range(firstNodeId, firstNodeId + 3)
+              .mapToObj(nodeId -> new Replica(nodeId, nodeId, ReplicaState.VOTING))
+              .toList();
+      TabletLayout layout =
+          new TabletLayout(
+              0,
+              3,
+              LongStream.range(0, BUCKET_COUNT)
+                  .mapToObj(tabletId -> new Tablet(tabletId, replicas))
+                  .toList());
+      partitions =
+          partitions.plus(
+              id,
+              new Partition(
+                  id, 0, PartitionDefinition.getDefaultInstance(), layout, true, 1, 1, 0));
+    }
+    return createImage(nodes, partitions);
+  }
+
+  private static MetadataImage createImage(
+      PSortedMap<Long, StorageNode> nodes, PSortedMap<Long, Partition> partitions) {
+    MetadataImage empty = MetadataImage.EMPTY;
+    return new MetadataImage(
+        0,
+        empty.cluster(),
+        nodes,
+        empty.catalog(),
+        empty.accounts(),
+        partitions,
+        empty.unfinishedTransactions(),
+        empty.idBlocks());
+  }
+}
