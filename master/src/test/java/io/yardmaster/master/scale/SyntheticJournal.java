@@ -1,0 +1,185 @@
+package io.yardmaster.master.scale;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.Placement;
+import io.yardmaster.metadata.proto.StagedReplicas;
+import io.yardmaster.metadata.proto.Visible;
+import io.yardmaster.metadata.replay.JournalReplay;
+import io.yardmaster.protocol.ReportTabletsRequest;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Applies the records of a cluster with the benchmark's tables, without Raft and without nodes. */
+public final class SyntheticJournal {
+  /** The profiles of docs/benchmark.md. */
+  public enum ClusterSize {
+    CUSTOMER(300, 180_000),
+    TARGET(1_000, 1_000_000);
+
+    private final int nodeCount;
+    private final int tabletCount;
+
+    ClusterSize(int nodeCount, int tabletCount) {
+      this.nodeCount = nodeCount;
+      this.tabletCount = tabletCount;
+    }
+  }
+
+  private record TableShape(int tableCount, int partitionCount, int bucketCount) {}
+
+  private static final List<TableShape> CUSTOMER_TABLES =
+      List.of(new TableShape(10, 180, 48), new TableShape(40, 90, 16), new TableShape(250, 36, 4));
+  private static final String DATABASE = "freight";
+  private static final int REPLICATION_FACTOR = 3;
+
+  private final MetadataStateMachine stateMachine;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long nextTxnId;
+
+  public SyntheticJournal(MetadataStateMachine stateMachine) {
+    this.stateMachine = stateMachine;
+    CommandRecord.Builder record = CommandRecord.newBuilder();
+    record.getCommandBuilder().getOpenIdBlockBuilder().setCoordinatorAddress("coordinator:9010");
+    nextTxnId = applyCommand(record).getObjectId();
+  }
+
+  /** Places each {@code groupSize} buckets on random nodes. 1 is the costliest case. */
+  public void createCluster(ClusterSize size, int groupSize) {
+    createNodesAndDatabase(size.nodeCount);
+    for (TableShape shape : CUSTOMER_TABLES) {
+      int partitionCount =
+          shape.partitionCount() * size.tabletCount / ClusterSize.CUSTOMER.tabletCount;
+      for (int index = 0; index < shape.tableCount(); index++) {
+        createTable(partitionCount, shape.bucketCount(), size.nodeCount, groupSize);
+      }
+    }
+  }
+
+  public void createNodesAndDatabase(int nodeCount) {
+    CommandRecord.Builder record = CommandRecord.newBuilder();
+    for (int index = 0; index < nodeCount; index++) {
+      record.getCommandBuilder().getAddNodesBuilder().addAddresses("node" + index + ":9050");
+    }
+    applyCommand(record);
+    record.clear().getCommandBuilder().getCreateDatabaseBuilder().setName(DATABASE);
+    applyCommand(record);
+  }
+
+  /** Returns the report of a node that agrees with {@code image}. */
+  public static ReportTabletsRequest.Builder createReport(MetadataImage image, long nodeId) {
+    ReportTabletsRequest.Builder report = ReportTabletsRequest.newBuilder();
+    for (Partition partition : image.partitions().values()) {
+      TabletLayout layout = partition.layout();
+      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+        int slot = layout.findSlot(bucket, nodeId);
+        if (slot >= 0) {
+          report
+              .addReplicasBuilder()
+              .setTableId(partition.tableId())
+              .setPartitionId(partition.id())
+              .setTabletId(layout.getTabletId(bucket))
+              .setReplicaId(layout.getReplicaId(slot))
+              .setContiguousVersion(partition.visibleVersion())
+              .setMaxVersion(partition.visibleVersion())
+              .setCompactionLimit(partition.visibleVersion())
+              .setRowsetCount(3)
+              .setRowCount(25_000_000)
+              .setSizeBytes(2_000_000_000);
+        }
+      }
+    }
+    return report;
+  }
+
+  /** Applies the two entries of one load: its commit, and its visibility. */
+  void applyLoad(Partition partition, String label) {
+    MetadataImage image = stateMachine.getImage();
+    Commit.Builder commit =
+        Commit.newBuilder().setTxnId(nextTxnId++).setTableId(partition.tableId());
+    commit.addLabelsBuilder().setLabel(label);
+    commit.addPartitionsBuilder().setPartitionId(partition.id()).setRowCount(60);
+    StagedReplicas.Builder staged = commit.getStagedBuilder().setReplicaIdLimit(image.nextId());
+    IntStream.range(0, partition.layout().getSlotCount())
+        .mapToLong(partition.layout()::getNodeId)
+        .distinct()
+        .mapToObj(image::getNode)
+        .forEach(
+            node ->
+                staged
+                    .addNodeIds(node.getId())
+                    .addIncarnationHashes(StagedEvidence.hashIncarnation(node.getIncarnationId())));
+    applyRecord(JournalRecord.newBuilder().setCommit(commit));
+    Visible.Builder visible =
+        Visible.newBuilder().setTxnId(commit.getTxnId()).setEvidenceIndex(image.journalIndex());
+    applyRecord(JournalRecord.newBuilder().setVisible(visible));
+  }
+
+  public void createTable(int partitionCount, int bucketCount, int nodeCount, int groupSize) {
+    CommandRecord.Builder record = CommandRecord.newBuilder();
+    Command.CreateTable.Builder table = record.getCommandBuilder().getCreateTableBuilder();
+    table
+        .setDatabase(DATABASE)
+        .setName("table" + stateMachine.getImage().nextId())
+        .getDefinitionBuilder()
+        .setReplicationFactor(REPLICATION_FACTOR)
+        .getPartitioningBuilder()
+        .setKind(Partitioning.Kind.RANGE);
+    for (int day = 0; day < partitionCount; day++) {
+      table
+          .addPartitionsBuilder()
+          .setName("p%08d".formatted(day))
+          .getUpperBoundBuilder()
+          .addValuesBuilder()
+          .setIntegerValue(day);
+      Placement.Builder placement =
+          record.addPlacementsBuilder().setReplicationFactor(REPLICATION_FACTOR);
+      for (int bucket = 0; bucket < bucketCount; bucket += groupSize) {
+        List<Long> nodeIds =
+            random.longs(1, nodeCount + 1L).distinct().limit(REPLICATION_FACTOR).boxed().toList();
+        Collections.nCopies(Math.min(groupSize, bucketCount - bucket), nodeIds)
+            .forEach(placement::addAllNodeIds);
+      }
+    }
+    JournalRecord.Builder created = JournalRecord.newBuilder();
+    created
+        .getReplicasCreatedBuilder()
+        .addAllPartitionIds(applyCommand(record).getPartitionIdsList());
+    applyRecord(created);
+  }
+
+  @CanIgnoreReturnValue
+  private Outcome applyCommand(CommandRecord.Builder record) {
+    return applyRecord(JournalRecord.newBuilder().setCommand(record));
+  }
+
+  @CanIgnoreReturnValue
+  public Outcome applyRecord(JournalRecord.Builder record) {
+    JournalEntry entry =
+        JournalEntry.newBuilder()
+            .setFormatVersion(JournalReplay.FORMAT_VERSION)
+            .addRecords(record)
+            .build();
+    long index = stateMachine.getImage().journalIndex() + 1;
+    Outcome outcome =
+        stateMachine.apply(index, 1, ByteBuffer.wrap(entry.toByteArray())).outcomes().getFirst();
+    checkState(outcome.getErrorCode().isEmpty(), "Replay refused the record: %s", outcome);
+    return outcome;
+  }
+}
