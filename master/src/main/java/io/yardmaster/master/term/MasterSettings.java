@@ -34,7 +34,7 @@ public final class MasterSettings {
   public static final Setting<Integer> PLACEMENT_GROUP_SIZE =
       Setting.ofInt(
           "placement_group_size",
-          4,
+          8,
           1,
           "Buckets of a partition that share their nodes. A load or scan calls that many times fewer nodes, and each of them compacts that many times more of the partition's rowsets.");
   public static final Setting<Integer> PLACEMENT_PERIOD =
