@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * short period. Once the leader's port refuses connections the leader is not just slow, and the
  * tolerance drops. A pre-vote still needs a majority that has given up, so a follower that is cut
  * off alone disrupts nothing.
+ *
+ * <p>A process that keeps stalling, for lack of CPU or in its collector, tolerates more: its peers
+ * share its load, and an election would only add to it.
  */
 final class ElectionTimer {
   private static final int HEARTBEATS_PER_CHECK = 6;
@@ -29,10 +32,14 @@ final class ElectionTimer {
   private static final int HEARTBEATS_PER_JITTER = 4;
   private static final int HEARTBEATS_BEFORE_PROBE = 2;
   private static final int MIN_HEARTBEAT_MILLIS = 10;
+  private static final int STALLS_PER_TIMEOUT = 6;
+  private static final int MAX_TIMEOUT_FACTOR = 5;
 
   private final NodeImpl node;
   private final MemberStateClient client;
   private final int heartbeatMillis;
+  private final StallHistory stalls = new StallHistory();
+  private volatile int toleratedHeartbeatCount = HEARTBEATS_PER_TIMEOUT;
   private volatile long lastLeaderMessageNanos = System.nanoTime();
   private volatile boolean toleranceLowered;
   private @Nullable CompletableFuture<MemberState> probe;
@@ -70,7 +77,18 @@ final class ElectionTimer {
 
   /** Returns whether a working election timer would have given up on the leader long ago. */
   boolean isOverdue() {
-    return node.getLeaderId() != null && isSilentFor(2 * HEARTBEATS_PER_TIMEOUT);
+    return node.getLeaderId() != null && isSilentFor(2 * toleratedHeartbeatCount);
+  }
+
+  /** Records by how much the thread that calls {@link #checkLeader} woke up late. */
+  synchronized void recordOwnStall(Duration stall) {
+    stalls.recordStall(System.nanoTime(), stall);
+    toleratedHeartbeatCount =
+        Math.clamp(
+            STALLS_PER_TIMEOUT * stalls.getRecurringStall().toMillis() / heartbeatMillis,
+            HEARTBEATS_PER_TIMEOUT,
+            MAX_TIMEOUT_FACTOR * HEARTBEATS_PER_TIMEOUT);
+    setToleranceLowered(toleranceLowered);
   }
 
   /** Probes a silent leader. Call it periodically, from one thread. */
@@ -104,6 +122,6 @@ final class ElectionTimer {
     toleranceLowered = lowered;
     node.getOptions()
         .setElectionTimeoutMs(
-            (lowered ? HEARTBEATS_BEFORE_PROBE : HEARTBEATS_PER_TIMEOUT) * heartbeatMillis);
+            (lowered ? HEARTBEATS_BEFORE_PROBE : toleratedHeartbeatCount) * heartbeatMillis);
   }
 }

@@ -289,7 +289,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
         } else if (getLeader().isEmpty()) {
           voterRecovery.refreshLogFloor();
         }
-        Thread.sleep(MAINTENANCE_INTERVAL);
+        journal.sleepUntilMaintenance(MAINTENANCE_INTERVAL);
       }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       reportFatalError(e);

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
@@ -148,6 +149,13 @@ final class RunningJournal implements AutoCloseable {
     } else if (requestedRole.isPresent() || node.getLeaderId() == null) {
       sendJoinRequests(Iterables.concat(knownAddresses, peerSets.toMembership().voters()));
     }
+  }
+
+  /** Sleeps for {@code interval}, and notes how much longer that took. */
+  void sleepUntilMaintenance(Duration interval) throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Thread.sleep(interval);
+    electionTimer.recordOwnStall(stopwatch.elapsed().minus(interval));
   }
 
   /** The leader sends nothing to a peer id that it does not list, so all voters are asked. */

@@ -24,22 +24,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Prints the latency, throughput and failover time of three member processes. Run it with {@code
  * bin/mvn -pl consensus -am test -Dtest=JournalBenchmark -Dsurefire.failIfNoSpecifiedTests=false}.
  */
+@Execution(ExecutionMode.SAME_THREAD)
 class JournalBenchmark {
   private static final List<String> ADDRESSES =
       List.of("127.0.0.1:14991", "127.0.0.1:14992", "127.0.0.1:14993");
   private static final Duration WINDOW = Duration.ofSeconds(3);
+  private static final Duration STALL_PERIOD = Duration.ofSeconds(60);
   private static final int RUN_COUNT = 3;
   private static final int FAILOVER_COUNT = 10;
   private static final int ENTRY_BYTES = 500;
@@ -47,12 +57,47 @@ class JournalBenchmark {
   @TempDir Path directory;
   private final Map<String, Process> processes = new HashMap<>();
 
-  @Test
-  void printMeasurements() throws Exception {
+  @BeforeEach
+  void startProcesses() throws IOException {
     for (String address : ADDRESSES) {
       JournalAdministration.bootstrap(directory.resolve(address), ADDRESSES);
       startProcess(address);
     }
+  }
+
+  /** Every member keeps stalling, as on a machine that is short of CPU. */
+  @Test
+  void printElectionsUnderStalls() throws Exception {
+    findLeader();
+    long firstTerm = Long.parseLong(sendCommand(ADDRESSES.getFirst(), "term"));
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    List<Callable<Void>> stallers =
+        ADDRESSES.stream()
+            .<Callable<Void>>map(
+                address ->
+                    () -> {
+                      Random random = new Random(address.hashCode());
+                      while (stopwatch.elapsed().compareTo(STALL_PERIOD) < 0) {
+                        sendSignal(address, "STOP");
+                        Thread.sleep((long) (50 * Math.pow(30, random.nextDouble())));
+                        sendSignal(address, "CONT");
+                        Thread.sleep(random.nextInt(1_000));
+                      }
+                      return null;
+                    })
+            .toList();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Void> staller : executor.invokeAll(stallers)) {
+        staller.get();
+      }
+    }
+    System.out.println(
+        "terms under stalls: "
+            + (Long.parseLong(sendCommand(ADDRESSES.getFirst(), "term")) - firstTerm));
+  }
+
+  @Test
+  void printSpeedAndFailoverTimes() throws Exception {
     String leader = findLeader();
     sendCommand(leader, "append 64");
     sendCommand(getOtherAddress(leader), "read 64");
@@ -158,6 +203,7 @@ class JournalBenchmark {
                       () -> journal.append(leader.term(), new byte[ENTRY_BYTES]));
               case "read" ->
                   measureCalls(Integer.parseInt(words.getLast()), journal::awaitReadBarrier);
+              case "term" -> String.valueOf(leader.term());
               default -> leader.address();
             });
       }
