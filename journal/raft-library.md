@@ -39,6 +39,21 @@ pause is probably an artefact: each pause followed the previous election closely
 `ElectionTimer` relies on the library fixing its periods at start and reading the tolerance at each check. Check that at
 each upgrade; only speed depends on it.
 
+## Elections on a starved machine
+
+With a load average of 90 on 8 cores, a cluster changed its master ten times in three minutes without a fault. Backing off
+after each election would also slow the second of two real failovers. Instead a member measures how late its own timer
+thread wakes up, and tolerates six times the fifth longest stall of the last 20 s, up to five timeouts. One long pause
+changes nothing. Two runs each, in which every member was stopped for 50-1,500 ms about once a second, for a minute:
+
+| | New terms | Failover after a pause, without the stalls: median (worst) |
+|---|---|---|
+| Fixed tolerance | 12 and 15 | 1,020 (1,168) ms, one run |
+| Following the stalls | 4 and 3 | 1,077 (1,398) and 1,051 (1,237) ms |
+
+These runs had a load average of 25 to 60, under which a failover after a kill took 0.3-1.2 s in both variants. Elections
+became rarer and did not stop. The change does not help if only the master stalls.
+
 ## Traps
 
 Found by the prototypes:
