@@ -56,7 +56,10 @@ record NodeReplay(Draft draft) {
     }
     if (!node.getStoreId().isEmpty() && !node.getStoreId().equals(record.getStoreId())) {
       // The disk was replaced. Repair creates the replicas again and clones their history.
-      changeReplicasOn(node.getId(), replica -> replica.withState(ReplicaState.CATCHING_UP));
+      // A quarantine stays: the old disk can return, and repair would promote its diverged rows.
+      changeReplicasOn(
+          node.getId(),
+          replica -> replica.isVoting() ? replica.withState(ReplicaState.CATCHING_UP) : replica);
     }
     draft.putNode(
         node.toBuilder()

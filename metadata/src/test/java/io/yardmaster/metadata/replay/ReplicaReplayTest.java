@@ -99,6 +99,16 @@ class ReplicaReplayTest extends ReplayTestBase {
     assertThat(image.nodes()).hasSize(4);
   }
 
+  @Test
+  void keepsQuarantineWhenDiskIsReplacedAndThenReturns() {
+    applyChange(newChange().setQuarantineReplicaId(getReplica(1).id()));
+
+    registerNode(1, "empty store", "second");
+    registerNode(1, "store1", "third");
+
+    assertThat(applyChange(newChange(1, 1, 1).setPromoteReplicaId(getReplica(1).id()))).isFalse();
+  }
+
   private Replica getReplica(long nodeId) {
     return getPartition("p10").layout().getTablet(0).replicas().stream()
         .filter(replica -> replica.nodeId() == nodeId)
