@@ -125,9 +125,17 @@ record RecycleReplay(Draft draft) {
         .partitions()
         .findByName(name)
         .map(entry -> draft.getPartition(entry.id()))
-        .filter(replacement -> replacement.committedVersion() == Partition.INITIAL_VERSION)
+        .filter(replacement -> !hasLoads(replacement))
         .ifPresent(replacement -> dropPartition(replacement, false));
     new PartitionReplay(draft).linkPartition(partition, name);
+  }
+
+  /** A pre-committed load has no version yet, but its commit can no longer be refused (S4). */
+  private boolean hasLoads(Partition partition) {
+    return partition.committedVersion() > Partition.INITIAL_VERSION
+        || draft.transactions.values().stream()
+            .flatMap(transaction -> transaction.getStatus().getPartitionsList().stream())
+            .anyMatch(write -> write.getPartitionId() == partition.id());
   }
 
   private boolean isSelected(RecycledObject object, Command.Recover command) {

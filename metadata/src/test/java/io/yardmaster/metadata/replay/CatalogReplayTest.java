@@ -102,13 +102,19 @@ class CatalogReplayTest extends ReplayTestBase {
 
     assertThat(getPartition("p10").isEmpty()).isTrue();
     assertThat(commit(racingCommit).getAbortCause()).isEqualTo(AbortCause.TARGET_DROPPED);
-    execute(
-        Command.newBuilder()
-            .setRecover(
-                Command.Recover.newBuilder()
-                    .setKind(RecycledObject.Kind.PARTITION)
-                    .setParentId(tableId)
-                    .setName("p10")));
+    recoverPartition();
+    assertThat(getPartition("p10").rowCount()).isEqualTo(5);
+  }
+
+  @Test
+  void refusesRecoverThatWouldHidePrecommittedLoad() {
+    execute(Command.newBuilder().setTruncate(Command.Truncate.newBuilder().setTableId(tableId)), 2);
+    long txnId = commit(newCommit("a", 1, 2).setPrecommitTimeoutMillis(1_000)).getTxnId();
+
+    assertThat(recoverPartition()).isEqualTo("PARTITION_EXISTS");
+
+    commitPrecommitted(txnId);
+    markVisible(txnId, image.journalIndex());
     assertThat(getPartition("p10").rowCount()).isEqualTo(5);
   }
 
@@ -130,5 +136,17 @@ class CatalogReplayTest extends ReplayTestBase {
                 JournalReplay.applyEntry(
                     image, store, 100, 1, JournalEntry.newBuilder().setFormatVersion(2).build()))
         .hasMessageContaining("formatVersion=2");
+  }
+
+  /** Returns the error code. */
+  private String recoverPartition() {
+    return execute(
+            Command.newBuilder()
+                .setRecover(
+                    Command.Recover.newBuilder()
+                        .setKind(RecycledObject.Kind.PARTITION)
+                        .setParentId(tableId)
+                        .setName("p10")))
+        .getErrorCode();
   }
 }
