@@ -20,6 +20,8 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -34,6 +36,9 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final long BLOCK_CACHE_BYTES = 128L << 20;
+  private static final long MAX_INFO_LOG_BYTES = 4L << 20;
+  private static final int MAX_OPEN_FILES = 1_024;
 
   static {
     RocksDB.loadLibrary();
@@ -45,13 +50,30 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   private final Path directory;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+
+  /**
+   * By default RocksDB keeps the filter and index of every file in memory, which grows with the
+   * labels for ever. In partitions they are read on demand, into the bounded cache (S12).
+   */
+  private final BlockBasedTableConfig tableConfig =
+      new BlockBasedTableConfig()
+          .setFilterPolicy(filter)
+          .setBlockCache(blockCache)
+          .setIndexType(IndexType.kTwoLevelIndexSearch)
+          .setPartitionFilters(true)
+          .setCacheIndexAndFilterBlocks(true);
+
   private final Options options =
       new Options()
           .setCreateIfMissing(true)
           .setAvoidFlushDuringShutdown(true)
           .setWriteBufferSize(WRITE_BUFFER_BYTES)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
+          .setMaxOpenFiles(MAX_OPEN_FILES)
+          .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
+          .setKeepLogFileNum(2)
+          .setTableFormatConfig(tableConfig);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   /** Held exclusively to replace or close {@link #database}: a closed handle crashes the JVM. */
@@ -145,6 +167,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public void close() {
     handleLock.writeLock().lock();
     try (filter;
+        blockCache;
         options;
         writeOptions) {
       database.close();
