@@ -6,7 +6,6 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -75,12 +74,13 @@ public final class ClusterSurveyor {
                 rebalancer),
         survey -> {
           placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
-          survey
-              .misplacedTablets()
-              .forEach(tablet -> repairs.checkTablet(tablet.partitionId(), tablet.bucket()));
-          repairs.moveReplicas(survey.moves());
           dropDecommissionedNodes(survey.replicaCounts());
-          term.schedule(INTERVAL, () -> surveyCluster(survey.rates()));
+          repairs.checkTablets(
+              survey.misplacedTablets().iterator(),
+              () -> {
+                repairs.moveReplicas(survey.moves());
+                term.schedule(INTERVAL, () -> surveyCluster(survey.rates()));
+              });
         });
   }
 
@@ -91,9 +91,10 @@ public final class ClusterSurveyor {
       LongSet leavingNodeIds,
       Optional<Rebalancer> rebalancer) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
+    NodeStates nodeStates = new NodeStates(liveNodeIds, leavingNodeIds);
     for (Partition partition : image.partitions().values()) {
       for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
-        if (isMisplaced(partition.layout(), bucket, liveNodeIds, leavingNodeIds)) {
+        if (nodeStates.isMisplaced(partition.layout(), bucket)) {
           misplacedTablets.add(new TabletKey(partition.id(), bucket));
         }
       }
@@ -104,19 +105,6 @@ public final class ClusterSurveyor {
         replicaCounts,
         rates,
         rebalancer.map(planner -> planner.planMoves(rates)).orElse(List.of()));
-  }
-
-  private static boolean isMisplaced(
-      TabletLayout layout, int bucket, LongSet liveNodeIds, LongSet leavingNodeIds) {
-    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
-      long nodeId = layout.getNodeId(slot);
-      // A replica cannot catch up on a dead node, and an adoption can leave thousands there.
-      boolean canCatchUp = !layout.isVoting(slot) && liveNodeIds.contains(nodeId);
-      if (canCatchUp || !layout.isWritable(slot) || leavingNodeIds.contains(nodeId)) {
-        return true;
-      }
-    }
-    return layout.getEndSlot(bucket) - layout.getFirstSlot(bucket) != layout.getReplicationFactor();
   }
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {

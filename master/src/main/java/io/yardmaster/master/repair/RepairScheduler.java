@@ -1,6 +1,7 @@
 package io.yardmaster.master.repair;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.member.NodeOrders;
@@ -16,9 +17,11 @@ import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.protocol.ReplicaResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class RepairScheduler {
   private static final Logger logger = LoggerFactory.getLogger(RepairScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int TABLETS_PER_TASK = 256;
 
   private enum Priority {
     /** Loads wait for the partition, or the tablet has no live majority. */
@@ -95,11 +99,20 @@ public final class RepairScheduler {
   }
 
   public void checkTable(long tableId) {
+    List<TabletKey> tablets = new ArrayList<>();
     for (PartitionIndex.Entry partition :
         term.getImage().catalog().getTable(tableId).partitions().getEntries()) {
       IntStream.range(0, partition.definition().getBucketCount())
-          .forEach(bucket -> checkTablet(partition.id(), bucket));
+          .forEach(bucket -> tablets.add(new TabletKey(partition.id(), bucket)));
     }
+    checkTablets(tablets.iterator(), () -> {});
+  }
+
+  /** Queues any number of tablets in short tasks, between which the event loop serves loads. */
+  void checkTablets(Iterator<TabletKey> tablets, Runnable onQueued) {
+    Iterators.limit(tablets, TABLETS_PER_TASK)
+        .forEachRemaining(tablet -> checkTablet(tablet.partitionId(), tablet.bucket()));
+    term.execute(tablets.hasNext() ? () -> checkTablets(tablets, onQueued) : onQueued);
   }
 
   /** Stops using a replica that answered {@code VERSION_CONFLICT}, if it is in the partition. */
