@@ -1,11 +1,7 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.ReplicaInfo;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -27,28 +23,8 @@ record ReportDifferences(
     LongSet stagedTxnIds,
     LongSet uncompactablePartitionIds) {
 
-  /** Compares a full replica list with {@code image}. Safe off the event loop. */
-  static ReportDifferences compare(MetadataImage image, long nodeId, List<ReplicaInfo> replicas) {
-    ReportDifferences differences =
-        new ReportDifferences(
-            new LinkedHashMap<>(), new ArrayList<>(), new LongOpenHashSet(), new LongOpenHashSet());
-    Long2ObjectMap<ReplicaInfo> unmatchedReplicas = new Long2ObjectOpenHashMap<>(replicas.size());
-    replicas.forEach(replica -> unmatchedReplicas.put(replica.getReplicaId(), replica));
-    for (Partition partition : image.partitions().values()) {
-      TabletLayout layout = partition.layout();
-      if (!layout.hasReplicaOn(nodeId)) {
-        continue;
-      }
-      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
-        int slot = layout.findSlot(bucket, nodeId);
-        if (slot >= 0) {
-          differences.compareReplica(
-              partition, bucket, unmatchedReplicas.remove(layout.getReplicaId(slot)));
-        }
-      }
-    }
-    differences.unplacedReplicas.addAll(unmatchedReplicas.values());
-    return differences;
+  ReportDifferences() {
+    this(new LinkedHashMap<>(), new ArrayList<>(), new LongOpenHashSet(), new LongOpenHashSet());
   }
 
   static boolean isSuspect(Partition partition, @Nullable ReplicaInfo replica) {
@@ -58,7 +34,8 @@ record ReportDifferences(
         || replica.getMaxVersion() > partition.committedVersion();
   }
 
-  private void compareReplica(Partition partition, int bucket, @Nullable ReplicaInfo replica) {
+  /** Adds the differences of a placed replica, which is null if the node lacks it. */
+  void compareReplica(Partition partition, int bucket, @Nullable ReplicaInfo replica) {
     if (partition.created() && isSuspect(partition, replica)) {
       suspectTablets.put(
           partition.layout().getTabletId(bucket), new TabletKey(partition.id(), bucket));

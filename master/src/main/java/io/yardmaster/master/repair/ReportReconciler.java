@@ -47,6 +47,9 @@ public final class ReportReconciler {
   private final SequencedMap<Long, Supplier<Optional<List<ReplicaInfo>>>> reportsByNode =
       new LinkedHashMap<>();
 
+  /** Used only by the running comparison. */
+  private final ReportComparator comparator = new ReportComparator();
+
   private boolean isComparing;
 
   public ReportReconciler(Term term, RepairScheduler repairs, NodeOrders orders) {
@@ -107,7 +110,7 @@ public final class ReportReconciler {
                 .map(
                     replicas -> {
                       replicaCounter.increment(replicas.size());
-                      return ReportDifferences.compare(image, nodeId, replicas);
+                      return comparator.compareReport(image, nodeId, replicas);
                     });
     term.computeInBackground(
         comparisonTimer.wrap(comparison),
