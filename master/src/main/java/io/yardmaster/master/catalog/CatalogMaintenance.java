@@ -14,7 +14,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 
 /** Purges expired objects from the recycle bin, and adds and drops dynamic partitions. */
 public final class CatalogMaintenance {
@@ -24,6 +28,9 @@ public final class CatalogMaintenance {
   private final CommandExecutor commands;
   private final Duration retention;
   private final ZoneId zone;
+
+  /** The retention restarts with each master, so that no skewed clock can shorten it. */
+  private final Map<RecycledObject, Long> firstSeenNanos = new HashMap<>();
 
   public CatalogMaintenance(Term term, CommandExecutor commands) {
     this.term = term;
@@ -38,8 +45,11 @@ public final class CatalogMaintenance {
   }
 
   private void purgeExpiredObjects() {
-    for (RecycledObject object : term.getImage().catalog().recycleBin().values()) {
-      if (term.currentTimeMillis() - object.getDropTimeMillis() >= retention.toMillis()) {
+    Collection<RecycledObject> objects = term.getImage().catalog().recycleBin().values();
+    firstSeenNanos.keySet().retainAll(new HashSet<>(objects));
+    for (RecycledObject object : objects) {
+      if (term.hasElapsed(
+          retention, firstSeenNanos.computeIfAbsent(object, _ -> term.nanoTime()))) {
         term.propose(JournalRecord.newBuilder().setPurge(object), _ -> {});
       }
     }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -28,6 +30,15 @@ final class MovePlanner {
 
   /** A move must narrow the gap by a margin, so that rounds converge and noise moves nothing. */
   private static final double MIN_GAP_PER_MOVED_LOAD = 1.5;
+
+  /** Tablets of one partition that are on the same nodes. */
+  private record Group(Partition partition, List<Integer> buckets, List<StorageNode> holders) {
+    /** Returns what {@code node} would share with the other holders if it replaced one of them. */
+    int getPenalty(StorageNode replaced, StorageNode node) {
+      return FailureDomains.getSharingPenalty(node, holders)
+          - FailureDomains.getSharingPenalty(node, List.of(replaced));
+    }
+  }
 
   private final Rebalancer cluster;
   private final ToDoubleFunction<Partition> getReplicaLoad;
@@ -69,6 +80,25 @@ final class MovePlanner {
 
   /** Moves replicas of {@code partitions}, in that order, off nodes above {@code maxLoad}. */
   List<Move> planMoves(List<Partition> partitions, double maxLoad) {
+    return visitGroups(partitions, group -> relieveBusiestHolder(group, maxLoad));
+  }
+
+  /** Moves replicas of {@code partitions} to nodes that share less with the other replicas. */
+  List<Move> planSeparations(List<Partition> partitions) {
+    return visitGroups(
+        partitions,
+        group -> {
+          StorageNode source =
+              Collections.max(
+                  group.holders(), Comparator.comparingInt(node -> group.getPenalty(node, node)));
+          int currentPenalty = group.getPenalty(source, source);
+          if (currentPenalty > 0) {
+            moveGroup(group, source, node -> group.getPenalty(source, node) < currentPenalty);
+          }
+        });
+  }
+
+  private List<Move> visitGroups(List<Partition> partitions, Consumer<Group> visitor) {
     for (Partition partition : partitions) {
       Map<Set<Long>, List<Integer>> bucketsByNodeIds = new LinkedHashMap<>();
       for (int bucket = 0;
@@ -83,47 +113,52 @@ final class MovePlanner {
         }
       }
       bucketsByNodeIds.forEach(
-          (nodeIds, buckets) ->
-              Lists.partition(buckets, cluster.groupSize())
-                  .forEach(
-                      group ->
-                          planGroupMove(
-                              partition,
-                              group,
-                              nodeIds.stream().map(cluster.image()::getNode).toList(),
-                              maxLoad)));
+          (nodeIds, buckets) -> {
+            List<StorageNode> holders = nodeIds.stream().map(cluster.image()::getNode).toList();
+            Lists.partition(buckets, cluster.groupSize())
+                .forEach(part -> visitor.accept(new Group(partition, part, holders)));
+          });
     }
     return moves;
   }
 
-  private void planGroupMove(
-      Partition partition, List<Integer> buckets, List<StorageNode> holders, double maxLoad) {
-    StorageNode source = Collections.max(holders, Comparator.comparingDouble(this::getLoad));
-    if (getLoad(source) <= maxLoad) {
-      return;
+  private void relieveBusiestHolder(Group group, double maxLoad) {
+    StorageNode source =
+        Collections.max(group.holders(), Comparator.comparingDouble(this::getLoad));
+    if (getLoad(source) > maxLoad) {
+      int currentPenalty = group.getPenalty(source, source);
+      double maxDestinationLoad = getLoad(source) - getGroupLoad(group) * MIN_GAP_PER_MOVED_LOAD;
+      moveGroup(
+          group,
+          source,
+          node ->
+              getLoad(node) <= maxDestinationLoad
+                  && group.getPenalty(source, node) <= currentPenalty);
     }
-    double movedLoad = getReplicaLoad.applyAsDouble(partition) * buckets.size();
-    List<StorageNode> staying = holders.stream().filter(node -> !node.equals(source)).toList();
-    int currentPenalty = FailureDomains.getSharingPenalty(source, staying);
-    double maxDestinationLoad = getLoad(source) - movedLoad * MIN_GAP_PER_MOVED_LOAD;
+  }
+
+  /** Moves the group's replicas on {@code source} to the least loaded eligible node, if any. */
+  private void moveGroup(Group group, StorageNode source, Predicate<StorageNode> isEligible) {
     cluster.destinations().stream()
-        .filter(
-            node ->
-                getLoad(node) <= maxDestinationLoad
-                    && !holders.contains(node)
-                    && FailureDomains.getSharingPenalty(node, staying) <= currentPenalty)
+        .filter(node -> isEligible.test(node) && !group.holders().contains(node))
         .min(Comparator.comparingDouble(this::getLoad))
         .ifPresent(
             destination -> {
               fullNodeIds.remove(source.getId());
-              loadsByNode.addTo(source.getId(), -movedLoad);
-              loadsByNode.addTo(destination.getId(), movedLoad);
-              buckets.forEach(
-                  bucket ->
-                      moves.add(
-                          new Move(
-                              new TabletKey(partition.id(), bucket), source.getId(), destination)));
+              loadsByNode.addTo(source.getId(), -getGroupLoad(group));
+              loadsByNode.addTo(destination.getId(), getGroupLoad(group));
+              for (int bucket : group.buckets()) {
+                moves.add(
+                    new Move(
+                        new TabletKey(group.partition().id(), bucket),
+                        source.getId(),
+                        destination));
+              }
             });
+  }
+
+  private double getGroupLoad(Group group) {
+    return getReplicaLoad.applyAsDouble(group.partition()) * group.buckets().size();
   }
 
   private double getLoad(StorageNode node) {

@@ -12,8 +12,9 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * Decides what to even out next: full disks, then write load, then storage. Storage moves prefer
- * idle partitions and write moves take only busy ones, so the two do not undo each other.
+ * Decides what to even out next: shared hosts and racks, then full disks, then write load, then
+ * storage. Storage moves prefer idle partitions and write moves take only busy ones, so the two do
+ * not undo each other.
  *
  * @param liveNodes the nodes that are alive and staying
  * @param destinations those of them that are below the disk watermark
@@ -32,10 +33,17 @@ record Rebalancer(
   /** Versions a second. Moving a slower partition would mostly follow noise. */
   private static final double MIN_BUSY_RATE = 0.1;
 
+  /** Partitions that one round checks for shared hosts and racks. */
+  private static final int SAMPLED_PARTITION_COUNT = 256;
+
   /** Safe off the event loop. */
   List<Move> planMoves(WriteRates rates) {
     if (destinations.isEmpty()) {
       return List.of();
+    }
+    List<Move> separatingMoves = separateReplicas(rates.nanoTime());
+    if (!separatingMoves.isEmpty()) {
+      return separatingMoves;
     }
     List<Move> moves = balanceWrites(rates);
     return moves.isEmpty() || destinations.size() < liveNodes.size()
@@ -43,12 +51,18 @@ record Rebalancer(
         : moves;
   }
 
+  /** Replicas that were placed during an outage can share a host or rack needlessly. */
+  private List<Move> separateReplicas(long seed) {
+    return new MovePlanner(this, _ -> 1)
+        .planSeparations(shufflePartitions(seed).limit(SAMPLED_PARTITION_COUNT).toList());
+  }
+
   private List<Move> balanceWrites(WriteRates rates) {
     MovePlanner planner = new MovePlanner(this, rates::getRate);
     double hotLoad = Math.max(MIN_HOT_ROWSET_RATE, planner.getMeanLoad() * (1 + TOLERANCE));
     return planner.getMaxLoad() > hotLoad
         ? planner.planMoves(
-            shufflePartitions()
+            shufflePartitions(rates.nanoTime())
                 .filter(partition -> rates.getRate(partition) >= MIN_BUSY_RATE)
                 .toList(),
             hotLoad)
@@ -82,13 +96,15 @@ record Rebalancer(
     return isBalanced
         ? List.of()
         : planner.planMoves(
-            shufflePartitions().sorted(Comparator.comparingDouble(rates::getRate)).toList(),
+            shufflePartitions(rates.nanoTime())
+                .sorted(Comparator.comparingDouble(rates::getRate))
+                .toList(),
             meanLoad);
   }
 
-  private Stream<Partition> shufflePartitions() {
+  private Stream<Partition> shufflePartitions(long seed) {
     List<Partition> partitions = new ArrayList<>(image.partitions().values());
-    Collections.shuffle(partitions, new SplittableRandom(image.journalIndex()));
+    Collections.shuffle(partitions, new SplittableRandom(seed));
     return partitions.stream().filter(Partition::created);
   }
 }

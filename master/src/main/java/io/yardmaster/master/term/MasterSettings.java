@@ -51,7 +51,9 @@ public final class MasterSettings {
           "Disk usage above which a node gets new replicas only if no other can, and gives replicas away.");
   public static final Setting<Duration> RECYCLE_BIN_RETENTION =
       Setting.ofDuration(
-          "recycle_bin_retention", "1d", "Time for which RECOVER can undo a DROP or TRUNCATE.");
+          "recycle_bin_retention",
+          "1d",
+          "Time for which RECOVER can undo a DROP or TRUNCATE. It starts again with each master.");
   public static final Setting<Duration> ID_BLOCK_TIMEOUT =
       Setting.ofDuration(
           "silent_coordinator_timeout",

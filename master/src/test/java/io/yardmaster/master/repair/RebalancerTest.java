@@ -68,6 +68,20 @@ class RebalancerTest {
         .allMatch(move -> move.sourceNodeId() == 6);
   }
 
+  @Test
+  void separatesReplicasThatShareRack() {
+    MetadataImage image = createImage(4, 1, _ -> 1);
+    PSortedMap<Long, StorageNode> nodes = image.nodes();
+    for (long nodeId : List.of(1L, 2L)) {
+      nodes = nodes.plus(nodeId, image.getNode(nodeId).toBuilder().setRack("a").build());
+    }
+
+    assertThat(planMoves(image, 4, new WriteRates(image, 0))).isEmpty();
+    assertThat(planMoves(createImage(nodes, image.partitions()), 4, new WriteRates(image, 0)))
+        .hasSize(BUCKET_COUNT)
+        .allMatch(move -> move.sourceNodeId() <= 2 && move.destination().getId() == 4);
+  }
+
   private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
     return new Rebalancer(image, nodes, nodes.subList(0, destinationCount), BUCKET_COUNT)
