@@ -134,7 +134,8 @@ record RepairPlanner(
   }
 
   private Optional<RepairStep> findPromotion(Replica replica) {
-    if (replica.isVoting() || isBehind(replica)) {
+    if (replica.isVoting()
+        || observation.getContiguousVersion(replica) < getObservedVisibleVersion()) {
       return Optional.empty();
     }
     List<Replica> voters = tablet.getVoters();
@@ -204,9 +205,10 @@ record RepairPlanner(
             voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes));
   }
 
+  /** A new replica needs the committed versions too: they may be waiting for its vote. */
   private boolean isBehind(Replica replica) {
     return observation.getContiguousVersion(replica)
-        < (replica.isVoting() ? targetVersion : getObservedVisibleVersion());
+        < Math.max(targetVersion, replica.isVoting() ? 0 : getObservedVisibleVersion());
   }
 
   private long getObservedVisibleVersion() {
