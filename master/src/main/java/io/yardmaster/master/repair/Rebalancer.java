@@ -6,15 +6,14 @@ import io.yardmaster.metadata.proto.StorageNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
  * Decides what to even out next: shared hosts and racks, then full disks, then write load, then
- * storage. Storage moves prefer idle partitions and write moves take only busy ones, so the two do
- * not undo each other.
+ * storage. Storage moves sample all partitions, so a new node gets its share of large and busy
+ * ones.
  *
  * @param liveNodes the nodes that are alive and staying
  * @param destinations those of them that are below the disk watermark
@@ -24,8 +23,9 @@ record Rebalancer(
     List<StorageNode> liveNodes,
     List<StorageNode> destinations,
     int groupSize) {
-  /** Loads within this fraction of the mean are balanced. */
-  private static final double TOLERANCE = 0.1;
+  // Loads within these fractions of the mean are balanced. Write rates are the noisier measure.
+  private static final double WRITE_TOLERANCE = 0.1;
+  private static final double STORAGE_TOLERANCE = 0.04;
 
   /** A node that gets fewer rowsets a second than this is not worth a clone. */
   private static final double MIN_HOT_ROWSET_RATE = 20;
@@ -59,7 +59,7 @@ record Rebalancer(
 
   private List<Move> balanceWrites(WriteRates rates) {
     MovePlanner planner = new MovePlanner(this, rates::getRate);
-    double hotLoad = Math.max(MIN_HOT_ROWSET_RATE, planner.getMeanLoad() * (1 + TOLERANCE));
+    double hotLoad = Math.max(MIN_HOT_ROWSET_RATE, planner.getMeanLoad() * (1 + WRITE_TOLERANCE));
     return planner.getMaxLoad() > hotLoad
         ? planner.planMoves(
             shufflePartitions(rates.nanoTime())
@@ -91,15 +91,11 @@ record Rebalancer(
     double meanLoad = planner.getMeanLoad();
     boolean isBalanced =
         destinations.size() == liveNodes.size()
-            && planner.getMaxLoad() <= meanLoad * (1 + TOLERANCE)
-            && planner.getMinLoad() >= meanLoad * (1 - TOLERANCE);
+            && planner.getMaxLoad() <= meanLoad * (1 + STORAGE_TOLERANCE)
+            && planner.getMinLoad() >= meanLoad * (1 - STORAGE_TOLERANCE);
     return isBalanced
         ? List.of()
-        : planner.planMoves(
-            shufflePartitions(rates.nanoTime())
-                .sorted(Comparator.comparingDouble(rates::getRate))
-                .toList(),
-            meanLoad);
+        : planner.planMoves(shufflePartitions(rates.nanoTime()).toList(), meanLoad);
   }
 
   private Stream<Partition> shufflePartitions(long seed) {
