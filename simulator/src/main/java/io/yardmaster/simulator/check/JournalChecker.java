@@ -166,10 +166,11 @@ final class JournalChecker {
     for (PartitionWrite write : commit.getPartitionsList()) {
       Partition partition = before.getPartition(write.getPartitionId());
       scheduler.checkRule(
-          before.catalog().findTable(partition.tableId()).isPresent()
+          partition.created()
+              && before.catalog().findTable(partition.tableId()).isPresent()
               && !before.catalog().recycleBin().containsKey(partition.id()),
           Rule.S4,
-          "txnId=%d committed into the dropped partitionId=%d",
+          "txnId=%d committed into the dropped or uncreated partitionId=%d",
           txnId,
           partition.id());
       for (Tablet tablet : partition.layout().getTablets()) {
@@ -236,8 +237,11 @@ final class JournalChecker {
           voter,
           partition.visibleVersion());
     }
+    // No commit precedes a partition's creation, so until then a removal can lose nothing.
     scheduler.checkRule(
-        previous.getVoters().stream().allMatch(voter -> tablet.findReplica(voter.id()).isPresent())
+        !partition.created()
+            || previous.getVoters().stream()
+                .allMatch(voter -> tablet.findReplica(voter.id()).isPresent())
             || hasMajority(partition, tablet, replica -> isComplete(partition, replica)),
         Rule.S9,
         "A voter was removed without a complete majority in %s",
