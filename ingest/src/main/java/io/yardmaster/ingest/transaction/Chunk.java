@@ -41,7 +41,8 @@ public sealed interface Chunk {
       Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
       for (Map.Entry<Long, Batch> entry : rows.batches().entrySet()) {
         Batch batch = entry.getValue();
-        int bucketCount = image.getPartition(entry.getKey()).layout().getBucketCount();
+        int bucketCount =
+            PartitionGuard.getLivePartition(image, entry.getKey()).layout().getBucketCount();
         @Nullable ColumnBatch[] encoded = new ColumnBatch[bucketCount];
         if (keyIndexes.isEmpty()) {
           encoded[Math.floorMod(sequenceNumber, bucketCount)] = BatchCodec.encode(batch);

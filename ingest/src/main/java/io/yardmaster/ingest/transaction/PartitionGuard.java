@@ -47,15 +47,21 @@ public final class PartitionGuard {
   public void checkPartitions(Collection<Long> partitionIds) {
     MetadataImage image = metadata.getImage();
     for (long partitionId : partitionIds) {
-      Partition partition = image.partitions().get(partitionId);
-      if (partition == null || image.catalog().recycleBin().containsKey(partitionId)) {
-        throw new YardmasterException(
-            ErrorCode.TRANSACTION_ABORTED,
-            "partitionId=%d was dropped or truncated during the load".formatted(partitionId));
-      }
+      Partition partition = getLivePartition(image, partitionId);
       checkMajorities(partition);
       checkProgress(partition, image.epoch());
     }
+  }
+
+  /** Returns the partition, or throws the retryable error of a load that raced its removal. */
+  static Partition getLivePartition(MetadataImage image, long partitionId) {
+    Partition partition = image.partitions().get(partitionId);
+    if (partition == null || image.catalog().recycleBin().containsKey(partitionId)) {
+      throw new YardmasterException(
+          ErrorCode.TRANSACTION_ABORTED,
+          "partitionId=%d was dropped or truncated during the load".formatted(partitionId));
+    }
+    return partition;
   }
 
   /** Starts the clock for partitions that have just got a version. */

@@ -84,7 +84,8 @@ final class ReplicaWriter {
   CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
     MetadataImage image = context.getImage();
     for (long partitionId : chunk.partitionIds()) {
-      tabletsByPartition.computeIfAbsent(partitionId, id -> addTablets(image.getPartition(id)));
+      tabletsByPartition.computeIfAbsent(
+          partitionId, id -> addTablets(PartitionGuard.getLivePartition(image, id)));
     }
     this.deadlineNanos = deadlineNanos;
     sealed = last;
@@ -148,7 +149,7 @@ final class ReplicaWriter {
     }
     LongSet stagedReplicaIds = getStagedReplicaIds();
     for (long partitionId : getPartitionIds()) {
-      TabletLayout layout = image.getPartition(partitionId).layout();
+      TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
       for (int slot = 0; slot < layout.getSlotCount(); slot++) {
         if (listedNodeIds.contains(layout.getNodeId(slot))
             && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
