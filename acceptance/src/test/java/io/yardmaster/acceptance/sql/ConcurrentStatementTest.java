@@ -92,28 +92,29 @@ class ConcurrentStatementTest {
 
   @Test
   void killQueryOnAnotherCoordinatorKeepsTheConnection() throws Exception {
-    try (Connection victim = openConnectionWithNumbers();
-        Connection killer = database.openConnection(1)) {
-      String connectionId = executeSql(victim, "SELECT connection_id()").getFirst();
+    try (Connection queryConnection = openConnectionWithNumbers();
+        Connection killConnection = database.openConnection(1)) {
+      String connectionId = executeSql(queryConnection, "SELECT connection_id()").getFirst();
       Future<?> query =
-          threads.submit(() -> assertFailsWith(1317, () -> executeSql(victim, ENDLESS_QUERY)));
+          threads.submit(
+              () -> assertFailsWith(1317, () -> executeSql(queryConnection, ENDLESS_QUERY)));
       waitForEndlessQuery();
 
-      executeSql(killer, "KILL QUERY " + connectionId);
+      executeSql(killConnection, "KILL QUERY " + connectionId);
 
       query.get();
-      assertThat(executeSql(victim, "SELECT 1")).containsExactly("1");
+      assertThat(executeSql(queryConnection, "SELECT 1")).containsExactly("1");
     }
   }
 
   @Test
   void disconnectCancelsTheQuery() throws Exception {
-    try (Connection victim = openConnectionWithNumbers()) {
-      Future<?> query = threads.submit(() -> executeSql(victim, ENDLESS_QUERY));
+    try (Connection queryConnection = openConnectionWithNumbers()) {
+      Future<?> query = threads.submit(() -> executeSql(queryConnection, ENDLESS_QUERY));
       waitForEndlessQuery();
       String cancellations = fetchCancellationMetric();
 
-      victim.abort(Runnable::run);
+      queryConnection.abort(Runnable::run);
 
       assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
       assertThat(

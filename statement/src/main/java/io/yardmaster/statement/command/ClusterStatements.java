@@ -74,7 +74,10 @@ public final class ClusterStatements {
           request.setRemoveCoordinator(decodeAddress(change.stop));
       case ChangeCoordinatorsContext change when change.observer != null ->
           request.setAddObserver(decodeAddress(change.stop));
-      default -> request.setAddVoter(decodeAddress(statement.stop));
+      case ChangeCoordinatorsContext change -> request.setAddVoter(decodeAddress(change.stop));
+      default ->
+          throw new IllegalArgumentException(
+              "No admin request for statement=" + statement.getClass().getSimpleName());
     };
   }
 

@@ -87,7 +87,7 @@ final class ConsistencyCheck {
     }
     return new Listing<Map.Entry<Long, List<Finding>>>()
         .addInteger("TabletId", Map.Entry::getKey)
-        .addText("Status", tablet -> judgeFindings(tablet.getValue()))
+        .addText("Status", tablet -> computeStatus(tablet.getValue()))
         .addText(
             "Detail",
             tablet ->
@@ -97,7 +97,7 @@ final class ConsistencyCheck {
         .build(findingsByTabletId.entrySet()::stream);
   }
 
-  private static String judgeFindings(List<Finding> findings) {
+  private static String computeStatus(List<Finding> findings) {
     if (findings.stream().filter(Finding::readable).map(Finding::text).distinct().count() > 1) {
       return "INCONSISTENT";
     }

@@ -2,14 +2,21 @@ package io.yardmaster.statement.support;
 
 import static io.yardmaster.statement.support.Errors.createError;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.yardmaster.common.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
-/** A share of the heap that connections reserve from, in arrival order. Thread-safe. */
+/** A share of the heap that connections reserve from. Thread-safe. */
 public final class MemoryBudget {
+  /**
+   * A waiting request blocks later ones, so that small requests cannot starve a large one. It moves
+   * to the end of the queue this often, because the memory that it needs may be held for hours.
+   */
+  private static final Duration REQUEUE_INTERVAL = Duration.ofMillis(250);
+
   private final String purpose;
   private final int capacityBytes;
   private final Semaphore availableBytes;
@@ -22,15 +29,22 @@ public final class MemoryBudget {
 
   /** A request above the capacity takes all of it. Throws {@code OVERLOADED} at the timeout. */
   public void reserveBytes(long byteCount, Duration timeout) {
-    if (!Uninterruptibles.tryAcquireUninterruptibly(
-        availableBytes, limitToCapacity(byteCount), timeout)) {
-      throw createError(
-          ErrorCode.OVERLOADED,
-          "Cannot reserve byteCount=%d for %s: capacityBytes=%d is in use; retry later",
-          byteCount,
-          purpose,
-          capacityBytes);
+    for (Duration remaining = timeout;
+        !remaining.isNegative();
+        remaining = remaining.minus(REQUEUE_INTERVAL)) {
+      if (Uninterruptibles.tryAcquireUninterruptibly(
+          availableBytes,
+          limitToCapacity(byteCount),
+          Comparators.min(remaining, REQUEUE_INTERVAL))) {
+        return;
+      }
     }
+    throw createError(
+        ErrorCode.OVERLOADED,
+        "Cannot reserve byteCount=%d for %s: capacityBytes=%d is in use; retry later",
+        byteCount,
+        purpose,
+        capacityBytes);
   }
 
   public void releaseBytes(long byteCount) {

@@ -6,13 +6,11 @@ import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinitionOrBuilder;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Look-ups in a table's definition. */
 public final class Tables {
@@ -69,24 +67,9 @@ public final class Tables {
   /** Returns the named partitions, or all of them if {@code names} is empty. */
   public static List<Partition> getPartitions(
       MetadataImage image, Table table, List<String> names) {
-    Stream<PartitionIndex.Entry> entries =
-        names.isEmpty()
-            ? table.partitions().getEntries().stream()
-            : names.stream()
-                .distinct()
-                .map(
-                    name ->
-                        table
-                            .partitions()
-                            .findByName(name)
-                            .orElseThrow(
-                                () ->
-                                    createError(
-                                        ErrorCode.PARTITION_NOT_FOUND,
-                                        "Unknown partition '%s' in table '%s'",
-                                        name,
-                                        table.name())));
-    return entries.map(entry -> image.getPartition(entry.id())).toList();
+    return table.selectPartitions(names).stream()
+        .map(entry -> image.getPartition(entry.id()))
+        .toList();
   }
 
   /** Returns the rows that were loaded, before replacement, aggregation and deletion. */

@@ -4,6 +4,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
@@ -48,7 +49,20 @@ final class SqlLoads {
       LoadRequest request,
       long rowCount,
       StatementContext context) {
-    LoadResult result = Futures.await(commit);
+    LoadResult result;
+    try {
+      result = Futures.await(commit);
+    } catch (YardmasterException e) {
+      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw e;
+      }
+      context.markRowsCommitted(); // They may be, so a ROLLBACK must not report success.
+      throw new YardmasterException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The statement may still take effect; check with SHOW TRANSACTION WHERE label = '%s'. %s"
+              .formatted(request.label(), e.getMessage()),
+          e);
+    }
     if (result.duplicate()) {
       throw createError(
           ErrorCode.LABEL_EXISTS,
