@@ -1,23 +1,34 @@
 package io.yardmaster.benchmark.fault;
 
 import static io.yardmaster.benchmark.fault.LoadedCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.net.HostAndPort;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.report.RequestSummary;
 import io.yardmaster.benchmark.workload.QueryMix;
 import io.yardmaster.benchmark.workload.Warehouse;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +44,7 @@ class MaintenanceTest {
   private static final int QUERIES_PER_SECOND = Integer.getInteger("queries_per_second", 10);
   private static final int ADDED_NODE_COUNT = 3;
 
-  /** The rebalancer's documented tolerance, as a fraction of the mean replica count. */
+  /** How far a node's replica count may be from the mean, as a fraction of it. */
   private static final double BALANCE_TOLERANCE = 0.1;
 
   private LoadedCluster loaded;
@@ -93,23 +104,30 @@ class MaintenanceTest {
     for (int index = 0; index < ADDED_NODE_COUNT; index++) {
       alterSystem("ADD BACKEND", startNewMember(MemberKind.STORAGE_NODE));
     }
-    Polling.requireWithin(
-        TIMEOUT,
-        "even replica counts",
-        () -> {
-          IntSummaryStatistics counts = fetchReplicaCounts();
-          return counts.getMin() >= counts.getAverage() * (1 - BALANCE_TOLERANCE)
-              && counts.getMax() <= counts.getAverage() * (1 + BALANCE_TOLERANCE);
-        });
+    assertThat(
+            Polling.waitUntilAbsent(
+                TIMEOUT, () -> Optional.of(fetchReplicaCounts()).filter(MaintenanceTest::isUneven)))
+        .as("uneven replica counts")
+        .isEmpty();
   }
 
-  /** The voter that leaves is the master, which is the harder case. */
+  private static boolean isUneven(IntSummaryStatistics counts) {
+    return counts.getMin() < counts.getAverage() * (1 - BALANCE_TOLERANCE)
+        || counts.getMax() > counts.getAverage() * (1 + BALANCE_TOLERANCE);
+  }
+
+  /** The old voter stops before it is dropped, because a non-member cannot finish its loads. */
   private void replaceVoter() {
     Member oldVoter = cluster.getCoordinators().getLast();
-    alterSystem("TRANSFER MASTER TO", oldVoter);
-    alterSystem("ADD FOLLOWER", startNewMember(MemberKind.COORDINATOR));
-    alterSystem("DROP FOLLOWER", oldVoter);
+    alterSystem("TRANSFER MASTER TO", cluster.getCoordinators().getFirst());
+    Member newVoter = startNewMember(MemberKind.COORDINATOR);
+    Polling.requireWithin(
+        TIMEOUT,
+        newVoter + " to start",
+        () -> contentOf(newVoter.logFile().toFile(), UTF_8).contains("listens on"));
+    alterSystem("ADD FOLLOWER", newVoter);
     stopMember(oldVoter);
+    alterSystem("DROP FOLLOWER", oldVoter);
   }
 
   private void restartCoordinators() {
@@ -118,16 +136,55 @@ class MaintenanceTest {
             .filter(member -> cluster.getProcess(member).isRunning())
             .toList();
     assertThat(voters).hasSize(3);
+    voters
+        .getFirst()
+        .client()
+        .executeSql("CREATE TABLE traffic.restarts (id INT) DISTRIBUTED BY HASH(id) BUCKETS 1");
     for (Member voter : voters) {
       if (voter.equals(cluster.waitForMaster())) {
         voter.client().executeSql("ALTER SYSTEM TRANSFER MASTER");
       }
-      stopMember(voter);
+      stopDuringLoad(voter);
       loaded.waitForLoads(10);
       cluster.startMember(voter);
       Polling.requireWithin(
           TIMEOUT, voter + " to be ready", () -> voter.client().fetchHealth().isAvailable());
     }
+  }
+
+  /** The driver retries, and so would hide a load that the shutdown cuts off. This one does not. */
+  private void stopDuringLoad(Member voter) {
+    CoordinatorClient client = voter.client();
+    try (Socket socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(),
+            HostAndPort.fromString(client.httpAddress()).getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      String head =
+          String.join(
+              "\r\n",
+              "PUT /api/traffic/restarts/_stream_load HTTP/1.1",
+              "Host: " + client.httpAddress(),
+              "Authorization: " + client.formatAuthorizationHeader(),
+              "Expect: 100-continue",
+              "Content-Length: 1",
+              "\r\n");
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      BufferedReader replies =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(replies.readLine()).contains("100 Continue");
+      cluster.getProcess(voter).findHandle().orElseThrow().destroy();
+      Polling.requireWithin(
+          TIMEOUT, voter + " to close its port", () -> !client.fetchHealth().isAvailable());
+
+      socket.getOutputStream().write('1');
+
+      assertThat(replies.readAllAsString()).contains("\"Success\"");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Polling.requireWithin(
+        TIMEOUT, voter + " to exit", () -> !cluster.getProcess(voter).isRunning());
   }
 
   private Member startNewMember(MemberKind kind) {
