@@ -83,9 +83,9 @@ final class PartitionPacer {
   }
 
   /** Returns the nodes that have left a replica unmerged, by replies since {@code sinceNanos}. */
-  LongStream findStarvingNodeIds(long sinceNanos) {
+  LongStream findStarvingNodeIds(Duration timeout, long sinceNanos) {
     return replicas.values().stream()
-        .filter(replica -> replica.isStarved() && replica.getUpdateNanos() - sinceNanos >= 0)
+        .filter(replica -> replica.isStarved(timeout) && replica.getUpdateNanos() - sinceNanos >= 0)
         .mapToLong(ReplicaHistory::getNodeId)
         .distinct();
   }

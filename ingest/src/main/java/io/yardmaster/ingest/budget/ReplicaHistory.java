@@ -13,9 +13,6 @@ final class ReplicaHistory {
   /** So many new rowsets form a tier even if their sizes vary widely. */
   private static final int MERGEABLE_VERSION_COUNT = 10;
 
-  /** Covers the delay of the compaction limit, and the merge itself. */
-  private static final long MERGE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
   /** The difference also moves a little with the number of staged rowsets. */
   private static final int MIN_DETECTED_MERGE = 3;
 
@@ -46,9 +43,9 @@ final class ReplicaHistory {
     }
   }
 
-  /** Returns whether a merge that an idle node would have finished is still outstanding. */
-  boolean isStarved() {
-    return mergeable && updateNanos - mergeableNanos > MERGE_TIMEOUT_NANOS;
+  /** Returns whether the replica has had rowsets to merge for longer than {@code timeout}. */
+  boolean isStarved(Duration timeout) {
+    return mergeable && updateNanos - mergeableNanos > timeout.toNanos();
   }
 
   long getNodeId() {

@@ -28,6 +28,12 @@ public final class VersionBudget implements RowsetObserver {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
   private static final long EVIDENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Covers the delay of the compaction limit, and the merge itself. */
+  private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** After this long one partition is evidence enough: a slow node may have few busy ones. */
+  private static final Duration LONG_MERGE_TIMEOUT = Duration.ofSeconds(15);
+
   /** Rowset sizes can delay the merge of one partition; several at once mean a saturated node. */
   private static final int MIN_STARVED_PARTITIONS = 3;
 
@@ -118,7 +124,12 @@ public final class VersionBudget implements RowsetObserver {
     loop.schedule(UPDATE_INTERVAL, this::updateNodeBudgets);
     Multiset<Long> starvingNodeIds = LinkedHashMultiset.create();
     for (PartitionPacer pacer : pacers.values()) {
-      pacer.findStarvingNodeIds(nowNanos - EVIDENCE_NANOS).forEach(starvingNodeIds::add);
+      pacer
+          .findStarvingNodeIds(MERGE_TIMEOUT, nowNanos - EVIDENCE_NANOS)
+          .forEach(starvingNodeIds::add);
+      pacer
+          .findStarvingNodeIds(LONG_MERGE_TIMEOUT, nowNanos - EVIDENCE_NANOS)
+          .forEach(nodeId -> starvingNodeIds.add(nodeId, MIN_STARVED_PARTITIONS));
     }
     nodeBudgets.exchangeBudgets(
         Sets.filter(
