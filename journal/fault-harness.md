@@ -32,6 +32,20 @@ not zero, because a node's preallocated log is mostly zeros.
 Repair is judged on the nodes, by scanning every replica. Asking the master would trust the code
 under test.
 
+## What it found
+
+- **Decommissioning stalled a partition.** With three of six nodes leaving, one partition stayed ten
+  versions behind for over 5 s and 16 loads were refused. The likely cause: promoting a fourth voter
+  raised the majority to three. Promotion now replaces a voter in one step, and the scenario passed
+  in the one run since, on a less loaded machine.
+- **CPU starvation causes elections.** At a load average of 90 on 8 cores, the master changed 12 times
+  in 3 minutes, twice on purpose. That run was cut off before its last third had been checked.
+- **A refilled node starts with many rowsets.** Its highest `rowset_count` was 103 at the end of a run, where the other
+  nodes had about 14, probably because a clone of a young partition copies single stale rowsets.
+- **Its own mistakes.** Ports inside one machine's ephemeral range were taken by outgoing connections
+  while their member was down. The audit stopped at the first corrupt replica, so nodes discovered the
+  others late, and one round took 134 s.
+
 ## Launcher
 
 `cluster status` took 1.6 s of CPU time on a loaded 8-core VM. A class archive for the command
