@@ -61,3 +61,13 @@ It provides the algebra, predicate push-down, outer join simplification, OR fact
 - Pushing a filter into a union of 999 tables took 5.2 s. `HepPlanner`'s large-plan mode takes 0.34 s.
 
 Calcite costs start-up time: the warm-up queries take 1.5 s of CPU, after which a first look-up takes 19 ms.
+
+## What the long runs found
+
+The first runs, 164,000 generated queries and 815,000 from sqllogictest, exposed one wrong answer, and it was not in the
+planner: `COUNT(*)` beside a DISTINCT aggregate was NULL over no rows, because of how partial aggregates were merged.
+[docs/sql.md](../docs/sql.md) has the runs after the fix.
+
+The generator has no BOOLEAN, DOUBLE or DATETIME columns, and uses no string as a number. Rereading the
+conversions found three silent errors there: `flag > -1` was rewritten to `flag >= TRUE`, and `flags & 0x10` and
+`TIME_TO_SEC(TIMEDIFF(a, b))` were NULL. Implicit conversions remain the least tested part.

@@ -46,3 +46,6 @@ or a floating-point sum; with a correlation other than an equality, the subquery
 Two generated queries differed from DuckDB 1.5.6, both with ROLLUP in a correlated subquery over no rows. DuckDB returns the
 total row when the outer value is written as a literal, and loses it when it is correlated, unless the result is a COUNT.
 Our first probe used COUNT and so cleared DuckDB wrongly. The generator now avoids this shape, and `queries.test` covers it.
+
+A third, from the default seed, counts the rows of a correlated derived table that aggregates no rows. DuckDB gives 1 with
+the outer value as a literal, as we do, and 0 with the correlation. The generator still produces it.
