@@ -37,3 +37,7 @@ the node that has the last good replica of tablet B.
 A fixed delay is too long for a look-up and duplicates every large scan. The delay is four times the recent mean latency, and
 a stage hedges only once half of its fragments have answered. A budget of one hedge in 20 calls keeps an overload, in which
 everything is slow, from doubling itself. A stage has one timer, not one for each fragment.
+
+On a healthy cluster (40 nodes, 220 queries a second, three alternating runs of 10 s) 0.3 to 0.4% of the fragments were
+hedged. The nodes used 1.9 to 2.0 cores with hedging and 1.9 to 2.1 without, and query p99 was 53 to 67 ms against 58 to 95.
+So it costs nothing measurable. Its own gain with a slow node was not measured: those runs hit their time limit first.

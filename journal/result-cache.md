@@ -2,8 +2,8 @@
 
 ## Problem
 
-On the `customer` profile, loads alone cost the nodes 5 cores, and 600 queries a second 11 more: 18 ms of node CPU for a
-query whose rows take under a millisecond to scan. The rest is calls, and the set-up of fragments and tablets.
+On the `customer` profile, loads alone cost the nodes 5 cores, and 600 queries a second 11 more: 18 ms of node CPU for each
+query, although a tablet has only 56 rows. It goes to calls, and to the set-up of fragments and tablets.
 
 ## Options
 
@@ -33,8 +33,7 @@ The guess that exact fragments would do was wrong: 300 tables, five panel shapes
 coordinators leave few repeats in a minute. By medians, exact entries save 0.3 node cores, and lifting 0.4 more.
 
 The hit rate looks lower than it is for dashboards. It counts partitions, and the 5% of ad hoc queries read about 60% of all
-partitions and never hit. Today's partition changes between most uses of an entry. Those two are the remaining cost, and no
-cache that is never stale can remove them.
+partitions and never hit. Today's partition changes between most uses of an entry. Those two are the likely remainder.
 
 ## Details that mattered
 
