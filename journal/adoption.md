@@ -48,6 +48,9 @@ as visible. Three cases needed more:
   a node down the count can be undecidable, and the command refuses rather than guesses.
 - A version that no node has published, below one that some node has, cannot be attributed. An empty rowset fills it.
 
+Two mutations confirm that the tests can fail: without the quarantine of a returning node's replicas `CutOverTest` fails,
+and if every staged copy is published `RecoveryTest` finds other rows in its merged table.
+
 ## Where the time goes
 
 The guess was that listing 540,000 replicas would dominate. It takes 0.6-1.4 s. Of 49.8 s and 31.7 s from the fence to the
@@ -64,7 +67,8 @@ are 17 million labels, so by extrapolation five to eight minutes without loads. 
   retried, and the HTTP server drains.
 - Dropping a running voter refused one load after a 10 s wait: a non-member gets no read barrier. The documented
   procedure, and the test, now stop the voter first. A voter that is dropped while it runs still behaves that way.
-- With count and size balanced as one sum within 10%, replica counts stayed more than 10% from the mean in three of four
-  runs. Also requiring even counts before stopping did not help. A tolerance of 4%, and moving an even sample of
+- With count and size balanced as one sum within 10%, replica counts were still more than 10% from the mean after 180 s
+  in two of four runs. Also requiring even counts before stopping did not help (one run).
+  A tolerance of 4%, and moving an even sample of
   partitions instead of idle ones first, did: 480-545 replicas on 7 nodes. In that run, write and storage rounds undid
   part of each other's work about five times before both stopped.

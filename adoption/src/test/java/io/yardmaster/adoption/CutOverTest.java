@@ -3,8 +3,6 @@ package io.yardmaster.adoption;
 import static io.yardmaster.adoption.CutOverFixture.TIMEOUT;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static io.yardmaster.adoption.CutOverFixture.assertStatus;
-import static io.yardmaster.adoption.CutOverFixture.sortRows;
-import static io.yardmaster.adoption.legacy.LegacyCoordinator.ALL_NODES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,32 +14,21 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.yardmaster.adoption.legacy.LegacyCoordinator;
-import io.yardmaster.adoption.legacy.LegacyNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
-import io.yardmaster.adoption.legacy.LegacyTable;
 import io.yardmaster.adoption.legacy.LegacyTransaction;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,29 +42,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * One cut-over, step by step, from a legacy coordinator that keeps sending orders. One node is
- * down, another has lagging replicas, and transactions are in every state.
- */
+/** One cut-over of a {@link LegacyTier}, step by step. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CutOverTest {
-  private static final int LAGGING_NODE_INDEX = 0;
-  private static final int DOWN_NODE_INDEX = 3;
-
-  private final Map<String, List<LegacyRow>> expectedRows = new TreeMap<>();
-  private final ScheduledExecutorService legacyTimer = Executors.newSingleThreadScheduledExecutor();
   private CutOverFixture fixture;
   private LegacyCoordinator legacy;
-  private Predicate<LegacyNode> isDownNode;
-  private LegacyTable events;
-  private LegacyTable busy;
-  private LegacyTable parcels;
-  private LegacyTransaction precommitted;
-  private LegacyTransaction abandoned;
-  private List<LegacyRow> precommittedRows;
-  private Future<?> legacyOrders;
-  private Path manifestFile;
+  private LegacyTier tier;
 
   @BeforeAll
   void writeTierWithLegacyCoordinator(@TempDir Path directory) throws IOException {
@@ -91,22 +62,12 @@ class CutOverTest {
                 .putCoordinatorSetting("max_concurrent_moves", "0")
                 .putNodeSetting("report_interval", "1s"));
     legacy = fixture.legacy;
-    manifestFile = fixture.resolveFile("legacy.jsonl");
-    isDownNode = legacy.getNode(DOWN_NODE_INDEX)::equals;
-    events = createLoadedTable("events", KeyModel.DUPLICATE);
-    parcels = createLoadedTable("parcels", KeyModel.UNIQUE);
-    createLoadedTable("totals", KeyModel.AGGREGATE);
-    busy = createLoadedTable("busy", KeyModel.DUPLICATE);
-    leaveUnfinishedTransactions();
-    fixture.cluster.getProcess(fixture.cluster.getNodes().get(DOWN_NODE_INDEX)).kill();
-    legacy.exportManifest(manifestFile);
-    legacyOrders =
-        legacyTimer.scheduleWithFixedDelay(this::sendLegacyOrders, 0, 100, TimeUnit.MILLISECONDS);
+    tier = new LegacyTier(fixture);
   }
 
   @AfterAll
   void stopProcesses() throws IOException {
-    legacyTimer.close();
+    tier.close();
     fixture.close();
   }
 
@@ -114,8 +75,9 @@ class CutOverTest {
   @Order(0)
   void preloadsOnlyLabelsOfVisibleLoads() throws IOException {
     assertRefused(
-        fixture.runCommand("adopt preload --manifest " + manifestFile), "unfinished transactions");
-    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+        fixture.runCommand("adopt preload --manifest " + tier.manifestFile),
+        "unfinished transactions");
+    ManifestEditor editor = ManifestEditor.readFile(tier.manifestFile);
     ObjectNode label = editor.getLine("label", 0).put("label", "preloaded").put("txn_id", 1);
     Path labelFile =
         new ManifestEditor(
@@ -132,7 +94,7 @@ class CutOverTest {
   @Test
   @Order(1)
   void refusesToAdoptNodesThatAreNotFenced() {
-    assertRefused(fixture.runCommand("adopt run --manifest " + manifestFile), "3 NOT_FENCED");
+    assertRefused(fixture.runCommand("adopt run --manifest " + tier.manifestFile), "3 NOT_FENCED");
   }
 
   @Test
@@ -142,16 +104,16 @@ class CutOverTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       results.add(
           fixture
-              .runCommand("adopt fence --manifest " + manifestFile)
+              .runCommand("adopt fence --manifest " + tier.manifestFile)
               .requireSuccess()
               .lines()
               .toList()
               .getLast());
     }
-    legacy.exportManifest(manifestFile);
+    legacy.exportManifest(tier.manifestFile);
 
     assertThat(results.getFirst()).startsWith("Fenced 3 nodes").isEqualTo(results.getLast());
-    assertThat(legacy.dropReplicas(events.partitions().getFirst())).isZero();
+    assertThat(legacy.dropReplicas(tier.events.partitions().getFirst())).isZero();
   }
 
   @ParameterizedTest
@@ -159,16 +121,16 @@ class CutOverTest {
   @Order(3)
   void refusesWrongManifestWithoutChange(String expectedMessage, Consumer<ManifestEditor> edit)
       throws IOException {
-    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    ManifestEditor editor = ManifestEditor.readFile(tier.manifestFile);
     edit.accept(editor);
-    List<Long> expectedSequences = fetchChangeSequences();
+    List<Long> expectedSequences = tier.fetchChangeSequences();
 
     ProgramResult result =
         fixture.runCommand(
             "adopt run --manifest " + editor.writeFile(fixture.resolveFile("wrong.jsonl")));
 
     assertRefused(result, expectedMessage);
-    assertThat(fetchChangeSequences()).isEqualTo(expectedSequences);
+    assertThat(tier.fetchChangeSequences()).isEqualTo(expectedSequences);
     assertThat(fixture.getClient().fetchHealth().nodeCount()).isZero();
   }
 
@@ -189,7 +151,7 @@ class CutOverTest {
         describeEdit(
             "another transaction",
             "ERROR UNEXPLAINED_VERSION",
-            editor -> editor.getLine("transaction", 0).put("txn_id", abandoned.id())),
+            editor -> editor.getLine("transaction", 0).put("txn_id", tier.abandoned.id())),
         describeEdit(
             "a missing transaction",
             "listed as visible",
@@ -233,7 +195,7 @@ class CutOverTest {
     Member node = fixture.cluster.getNodes().get(1);
     fixture.cluster.getProcess(node).kill();
 
-    ProgramResult result = fixture.runCommand("adopt run --manifest " + manifestFile);
+    ProgramResult result = fixture.runCommand("adopt run --manifest " + tier.manifestFile);
     fixture.cluster.startMember(node);
     Polling.requireWithin(
         TIMEOUT,
@@ -246,11 +208,11 @@ class CutOverTest {
   @Test
   @Order(5)
   void checkListsWhatNeedsAttention() {
-    assertThat(fixture.runCommand("adopt check --manifest " + manifestFile).requireSuccess())
+    assertThat(fixture.runCommand("adopt check --manifest " + tier.manifestFile).requireSuccess())
         .contains(
             "NOTICE UNREACHED_NODE",
             "NOTICE NEEDS_REPAIR",
-            "NOTICE UNLISTED_TRANSACTION: txn_id=" + abandoned.id(),
+            "NOTICE UNLISTED_TRANSACTION: txn_id=" + tier.abandoned.id(),
             "Ready to adopt 4 nodes, 4 tables, 12 partitions, 48 tablets")
         .doesNotContain("UNSAMPLED_NODE");
   }
@@ -258,7 +220,7 @@ class CutOverTest {
   @Test
   @Order(6)
   void interruptedAdoptionCanBeRunAgain() {
-    String command = "adopt run --manifest " + manifestFile;
+    String command = "adopt run --manifest " + tier.manifestFile;
     assertRefused(fixture.interruptCommand(command, "Importing the catalog"), "Interrupted");
     assertThatThrownBy(() -> fixture.getClient().executeSql("CREATE DATABASE early"))
         .hasMessageContaining("adoption is unfinished");
@@ -267,18 +229,18 @@ class CutOverTest {
 
     assertThat(fixture.runCommand(command).requireSuccess()).contains("already adopted");
     assertRefused(
-        fixture.runCommand("adopt fence --manifest " + manifestFile), "newly bootstrapped");
+        fixture.runCommand("adopt fence --manifest " + tier.manifestFile), "newly bootstrapped");
   }
 
   @Test
   @Order(7)
   void queriesReturnTheVisibleAndTheCommittedRows() {
-    verifyRows();
+    tier.verifyRows();
     for (long parcel = 0; parcel < 8; parcel++) {
       long key = parcel;
       assertThat(fixture.queryRows("parcels WHERE parcel = " + key))
           .containsExactlyInAnyOrderElementsOf(
-              Iterables.filter(expectedRows.get("parcels"), row -> row.parcel() == key));
+              Iterables.filter(tier.expectedRows.get("parcels"), row -> row.parcel() == key));
     }
   }
 
@@ -286,7 +248,7 @@ class CutOverTest {
   @Order(8)
   void oldLabelsStillDeduplicate() {
     for (String label : List.of("preloaded", "events-first", "half-published", "unpublished")) {
-      JsonNode reply = fixture.loadRows("events", label, fixture.createRows(events, 2));
+      JsonNode reply = fixture.loadRows("events", label, fixture.createRows(tier.events, 2));
 
       assertStatus(reply, "Label Already Exists");
       assertThat(reply.path("ExistingJobStatus").asText()).isEqualTo("FINISHED");
@@ -302,7 +264,7 @@ class CutOverTest {
         new CoordinatorClient(root.mysqlAddress(), root.httpAddress(), "analyst", "password");
 
     assertThat(analyst.executeSql("SELECT * FROM freight.totals"))
-        .hasSameSizeAs(expectedRows.get("totals"));
+        .hasSameSizeAs(tier.expectedRows.get("totals"));
     assertThatThrownBy(() -> analyst.executeSql("DROP TABLE freight.totals"))
         .hasMessageContaining("denied");
   }
@@ -310,21 +272,21 @@ class CutOverTest {
   @Test
   @Order(10)
   void newAndPrecommittedLoadsTakeEffect() {
-    LegacyRow replaced = expectedRows.get("parcels").removeFirst();
+    LegacyRow replaced = tier.expectedRows.get("parcels").removeFirst();
     LegacyRow replacement = new LegacyRow(replaced.shift(), replaced.parcel(), -1);
-    expectedRows.get("parcels").add(replacement);
-    expectedRows.get("events").addAll(precommittedRows);
+    tier.expectedRows.get("parcels").add(replacement);
+    tier.expectedRows.get("events").addAll(tier.precommittedRows);
 
     assertStatus(fixture.loadRows("parcels", "new", List.of(replacement)), "Success");
     assertThat(
             fixture
                 .getClient()
-                .finishTwoPhaseLoad("freight", precommitted.id(), "commit")
+                .finishTwoPhaseLoad("freight", tier.precommitted.id(), "commit")
                 .path("status")
                 .asText())
         .isEqualTo("Success");
 
-    verifyRows();
+    tier.verifyRows();
   }
 
   @Test
@@ -333,15 +295,15 @@ class CutOverTest {
     MemberProcess coordinator =
         fixture.cluster.getProcess(fixture.cluster.getCoordinators().getFirst());
     coordinator.pause();
-    fixture.cluster.startMember(fixture.cluster.getNodes().get(DOWN_NODE_INDEX));
+    fixture.cluster.startMember(fixture.cluster.getNodes().get(LegacyTier.DOWN_NODE_INDEX));
     Polling.requireWithin(
         TIMEOUT, "the node to obey the legacy coordinator", () -> legacy.sendHeartbeats() == 1);
     // This takes the version that Yardmaster has given to the load "new".
-    List<LegacyRow> rows = fixture.createRows(parcels, 20);
-    LegacyTransaction late = legacy.beginTransaction(parcels, "late", rows);
-    legacy.stageRows(late, rows, isDownNode);
+    List<LegacyRow> rows = fixture.createRows(tier.parcels, 20);
+    LegacyTransaction late = legacy.beginTransaction(tier.parcels, "late", rows);
+    legacy.stageRows(late, rows, tier.isDownNode);
     legacy.commitTransaction(late);
-    legacy.publishVersions(late, late.partitions(), isDownNode);
+    legacy.publishVersions(late, late.partitions(), tier.isDownNode);
 
     coordinator.resume();
 
@@ -350,19 +312,20 @@ class CutOverTest {
         "all replicas to vote",
         () -> !exportManifest("repair.jsonl").contains("\"state\""));
     fixture.verifyRepair();
-    verifyRows();
-    assertThat(legacyOrders).isNotDone();
+    tier.verifyRows();
+    assertThat(tier.legacyOrders).isNotDone();
     assertThat(legacy.getStaleEpochCount()).isPositive();
   }
 
   @Test
   @Order(12)
   void keepsUnlistedTransactionUntilAnOperatorAbortsIt() {
-    assertThat(isStaged(abandoned)).isTrue();
+    assertThat(tier.isStaged(tier.abandoned)).isTrue();
 
-    fixture.runCommand("adopt abort " + abandoned.id()).requireSuccess();
+    fixture.runCommand("adopt abort " + tier.abandoned.id()).requireSuccess();
 
-    Polling.requireWithin(TIMEOUT, "the rowsets to be discarded", () -> !isStaged(abandoned));
+    Polling.requireWithin(
+        TIMEOUT, "the rowsets to be discarded", () -> !tier.isStaged(tier.abandoned));
   }
 
   @Test
@@ -402,7 +365,7 @@ class CutOverTest {
     // Only the header differs, in the next ids.
     assertThat(exportManifest("second.jsonl").lines().skip(1))
         .containsExactlyElementsOf(firstExport.lines().skip(1).toList());
-    verifyRows();
+    tier.verifyRows();
     CoordinatorClient root = fixture.getClient();
     assertThat(
             new CoordinatorClient(root.mysqlAddress(), root.httpAddress(), "clerk", "secret")
@@ -432,74 +395,9 @@ class CutOverTest {
         .forEach(fixture.getClient()::executeSql);
   }
 
-  private LegacyTable createLoadedTable(String name, KeyModel model) {
-    LegacyTable table = legacy.createTable(name, model, 3, 4);
-    assertThat(legacy.loadRows(table, name + "-first", fixture.createRows(table, 40), ALL_NODES))
-        .isTrue();
-    assertThat(
-            legacy.loadRows(
-                table,
-                name + "-second",
-                fixture.createRows(table, 40),
-                Predicate.not(legacy.getNode(LAGGING_NODE_INDEX)::equals)))
-        .isTrue();
-    expectedRows.put(
-        name, Collections.synchronizedList(new ArrayList<>(legacy.queryRows(table, ALL_NODES))));
-    return table;
-  }
-
-  private void leaveUnfinishedTransactions() {
-    for (String label : List.of("half-published", "unpublished")) {
-      List<LegacyRow> rows = fixture.createRows(events, 10);
-      LegacyTransaction transaction = fixture.stageRows(events, label, rows);
-      legacy.commitTransaction(transaction);
-      expectedRows.get("events").addAll(rows);
-      if (label.equals("half-published")) {
-        legacy.publishVersions(transaction, transaction.partitions(), legacy.getNode(1)::equals);
-      }
-    }
-    precommittedRows = fixture.createRows(events, 10);
-    precommitted = fixture.stageRows(events, "precommitted", precommittedRows);
-    legacy.precommitTransaction(precommitted);
-    abandoned = fixture.stageRows(events, "abandoned", fixture.createRows(events, 10));
-  }
-
-  private void sendLegacyOrders() {
-    legacy.sendHeartbeats();
-    List<LegacyRow> busyRows = expectedRows.get("busy");
-    List<LegacyRow> rows =
-        List.of(new LegacyRow(0, busyRows.size(), 1), new LegacyRow(1, busyRows.size(), 2));
-    // The export must not fall between the staging and the commit.
-    synchronized (fixture.legacy) {
-      LegacyTransaction transaction =
-          legacy.beginTransaction(busy, "busy-" + busyRows.size(), rows);
-      if (legacy.stageRows(transaction, rows, ALL_NODES)) {
-        legacy.commitTransaction(transaction);
-        busyRows.addAll(rows);
-        legacy.publishVersions(transaction, transaction.partitions(), ALL_NODES);
-      }
-    }
-  }
-
-  private void verifyRows() {
-    expectedRows.forEach(
-        (table, rows) -> assertThat(fixture.queryRows(table)).as(table).isEqualTo(sortRows(rows)));
-  }
-
   private String exportManifest(String fileName) {
     fixture.runCommand("export --output " + fixture.resolveFile(fileName)).requireSuccess();
     return contentOf(fixture.resolveFile(fileName).toFile(), UTF_8);
-  }
-
-  private List<Long> fetchChangeSequences() {
-    return IntStream.range(0, DOWN_NODE_INDEX)
-        .mapToObj(index -> fixture.fetchReplicas(index).getChangeSequence())
-        .toList();
-  }
-
-  private boolean isStaged(LegacyTransaction transaction) {
-    return fixture.fetchReplicas(1).getGetReplicas().getReplicasList().stream()
-        .anyMatch(replica -> replica.getStagedTxnIdsList().contains(transaction.id()));
   }
 
   private static Arguments describeEdit(
