@@ -52,10 +52,10 @@ class ArchitectureTest {
       consensus,    common rpc
       metadata,     common protocol
       master,       common protocol rpc consensus metadata
-      ingest,       common protocol engine rpc metadata master
+      ingest,       common protocol engine rpc consensus metadata master
       sql,          common
       planner,      common protocol engine sql metadata
-      query,        common protocol engine rpc metadata master planner
+      query,        common protocol engine rpc metadata master sql planner
       statement,    common protocol engine rpc consensus metadata master sql planner query ingest
       server,       common protocol engine rpc consensus metadata master sql planner query ingest statement
       """)
