@@ -54,5 +54,12 @@ and with the check it needed 1,395 seeds, so the 100 seeds of CI do not replace 
 | A restarted coordinator's old id block stayed open until its next load, so the rowsets of its dead transactions were never aborted on an idle coordinator. | 13 of 300 |
 | While a pre-commit blocked a replica's removal, repair proposed the removal in a loop. This was no violation; the counters showed 113,000 refused replica changes against 19,000 accepted. | sum over 1,000 |
 | With group commit, the attempt whose rows were loaded could be told that its label already existed: it had been forwarded, retried locally, and queued behind another attempt that then lost to it. | 15 of 500 |
+| A new master presumed all nodes alive, and placement prefers empty nodes, so a TRUNCATE held across a failover went to long-dead nodes. The partition was never created. | 5 of 50,000 |
+| After promotion and removal became one record, a new replica cloned only the visible version, needed the committed one to replace a dead voter, and that version needed its vote. | 77 of 50,000 |
 
-One report was the checker's own fault: it looked for leftovers on the disk of a node that had been destroyed.
+The last one appeared only after some runs were made to start with dead nodes, which the one before had suggested. None of
+the five lost or duplicated a row, and no run on unmodified code has done so.
+
+Three kinds of report were the simulator's own fault. It looked for leftovers on a destroyed node's disk; its final load,
+which must succeed, could draw a broken body; and it demanded a complete majority for a removal from a partition that had
+never been created. That exemption came with a new check that nothing commits into such a partition.
