@@ -59,6 +59,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
 
   private static final int MAX_REFUSAL_COUNT = 3;
 
+  /** Lets the queries and loads that still use the previous layout reach a removed replica. */
+  private static final Duration DROP_DELAY = Duration.ofSeconds(5);
+
   /** How a repair ended. */
   enum Result {
     FINISHED,
@@ -231,7 +234,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
     context.placer().adjustReplicaCount(removed.nodeId(), -1);
     observation
         .findInfo(removed)
-        .ifPresent(info -> context.orders().dropReplicas(removed.nodeId(), List.of(info), _ -> {}));
+        .ifPresent(
+            info ->
+                term.schedule(
+                    DROP_DELAY,
+                    () -> context.orders().dropReplicas(removed.nodeId(), List.of(info), _ -> {})));
   }
 
   private void cloneReplica(
