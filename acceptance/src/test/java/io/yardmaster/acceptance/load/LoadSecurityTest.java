@@ -37,6 +37,9 @@ class LoadSecurityTest {
       client.executeSql(
           "GRANT LOAD_PRIV, SELECT_PRIV ON guarded.%s TO %s_loader".formatted(user, user));
     }
+    // Wrong passwords go to an account of their own, because they get it throttled.
+    client.executeSql("CREATE USER guessed_loader IDENTIFIED BY 'pass:word'");
+    client.executeSql("GRANT LOAD_PRIV, SELECT_PRIV ON guarded.t TO guessed_loader");
     loader = new Curl("http://" + client.httpAddress(), "t_loader:pass:word");
     errorUrl =
         loader
@@ -74,7 +77,7 @@ class LoadSecurityTest {
       String path, String optionList, boolean needsPrivilege, String expectedText) {
     String[] options = optionList.split("\\|", -1);
 
-    assertThat(Stream.of("", "t_loader:wrong", "other_loader:pass:word"))
+    assertThat(Stream.of("", "guessed_loader:wrong", "other_loader:pass:word"))
         .map(
             credentials ->
                 new Curl(loader.baseUrl(), credentials)
