@@ -3,7 +3,6 @@ package io.yardmaster.ingest.format;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
@@ -37,7 +36,7 @@ public enum Compression {
               .get();
       case BZ2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
       case LZ4 -> new FramedLZ4CompressorInputStream(input, /* decompressConcatenated= */ true);
-      case DEFLATE -> new InflaterInputStream(input);
+      case DEFLATE -> new ConcatenatedZlibInputStream(input);
     };
   }
 }

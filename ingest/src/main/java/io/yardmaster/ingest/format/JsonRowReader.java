@@ -144,12 +144,12 @@ final class JsonRowReader {
 
   private void readRow(JsonParser parser) throws IOException {
     long lineNumber = getLineNumber(parser);
-    rowCount++;
     try {
       consumer.acceptRow(lineNumber, extractor.extractRow(parser));
     } catch (InvalidRowException e) {
       consumer.rejectRow(lineNumber, e.getReason(), extractor.describeRow());
     }
+    rowCount++;
   }
 
   private long getLineNumber(JsonParser parser) {

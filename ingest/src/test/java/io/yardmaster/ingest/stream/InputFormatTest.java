@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
 import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.format.TextRow;
@@ -88,6 +89,10 @@ class InputFormatTest {
         arguments(JSON, "[{\"id\":1},\n{\"id\":2}", "Line 2: invalid JSON"),
         arguments(JSON, "{\"id\":" + "[".repeat(200), "nesting depth"),
         arguments(JSON + " jsonpaths:[\"$.a[*]\"]", "", "Unsupported JSON path"),
+        arguments(
+            JSON + " read_json_by_line:true",
+            "{\"id\":1}\n{bad",
+            "Line 2: invalid JSON with read_json_by_line"),
         arguments("format:parquet", "", "Unsupported header format:parquet"));
   }
 
@@ -118,6 +123,9 @@ class InputFormatTest {
     byte[] truncated = Arrays.copyOf(body.toByteArray(), body.size() - 3);
 
     assertThat(readRows("compress_type:" + type, body.toByteArray())).isEqualTo("1|a 2|b");
+    assertThat(
+            readRows("compress_type:" + type, Bytes.concat(body.toByteArray(), body.toByteArray())))
+        .isEqualTo("1|a 2|b 1|a 2|b");
     assertThatThrownBy(() -> readRows("compress_type:" + type, truncated))
         .isInstanceOf(IOException.class);
   }
