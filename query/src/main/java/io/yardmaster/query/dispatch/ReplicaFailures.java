@@ -17,12 +17,6 @@ public final class ReplicaFailures {
   private final Map<Long, String> reasonsByNodeId = new ConcurrentHashMap<>();
   private final Map<Long, String> reasonsByReplicaId = new ConcurrentHashMap<>();
 
-  /** Makes every replica eligible again. */
-  public void clear() {
-    reasonsByNodeId.clear();
-    reasonsByReplicaId.clear();
-  }
-
   void addNode(long nodeId, String reason) {
     reasonsByNodeId.put(nodeId, reason);
   }

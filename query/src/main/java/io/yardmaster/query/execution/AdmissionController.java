@@ -8,7 +8,6 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +46,7 @@ final class AdmissionController {
 
   /** Returns the queue for {@code plan}, or null for a look-up, which reads at most one tablet. */
   @Nullable AdmissionQueue selectQueue(PhysicalPlan plan) {
-    List<PartitionScan> partitions = new ArrayList<>();
-    plan.forEachNode(
-        node -> {
-          if (node instanceof PhysicalPlan.TableScan scan) {
-            partitions.addAll(scan.partitions());
-          }
-        });
+    List<PartitionScan> partitions = plan.listPartitionScans();
     int tabletCount = PartitionScan.countTablets(partitions);
     boolean hasManyRows = PartitionScan.estimateRowCount(partitions) > largeRowCount;
     if (tabletCount <= 1 && (!hasManyRows || hasEquality(partitions.getFirst()))) {

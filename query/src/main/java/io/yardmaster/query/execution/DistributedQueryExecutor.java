@@ -21,6 +21,7 @@ import io.yardmaster.rpc.StorageClient;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs queries on the storage nodes, and merges their results on the reading thread. */
@@ -34,6 +35,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         context.meterRegistry(),
         context.storageClient(),
         context.health()::isNodeAlive,
+        context.metadata()::getImage,
         eventLoop,
         () -> ThreadLocalRandom.current().nextLong());
   }
@@ -43,6 +45,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
       MeterRegistry meterRegistry,
       StorageClient storageClient,
       LongPredicate isNodeAlive,
+      Supplier<MetadataImage> newestImage,
       EventLoop timerLoop,
       RandomGenerator random) {
     EventLoop eventLoop = new DeferringEventLoop(timerLoop);
@@ -57,6 +60,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     services =
         new ExecutionServices(
             eventLoop,
+            newestImage,
             new ScanPruner(),
             new DistributionLimits(
                 settings.get(QuerySettings.SHUFFLE_WIDTH),

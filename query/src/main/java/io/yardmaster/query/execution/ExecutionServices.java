@@ -11,11 +11,13 @@ import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all queries of one coordinator share. Every component is thread-safe. */
 record ExecutionServices(
     EventLoop clock,
+    Supplier<MetadataImage> newestImage,
     ScanPruner pruner,
     DistributionLimits distributionLimits,
     long maxGatherBytes,

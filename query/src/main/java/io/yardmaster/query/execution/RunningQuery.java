@@ -8,6 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
@@ -15,8 +16,11 @@ import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
+import io.yardmaster.query.pruning.PartitionScan;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +41,9 @@ final class RunningQuery implements QueryResult {
   private final LogicalPlan plan;
   private final QueryOptions options;
   private final QueryControl control;
-  private final DispatchContext dispatchContext;
+
   private final SizeFeedback feedback = new SizeFeedback();
+  private DispatchContext dispatchContext;
   private AdmissionQueue.@Nullable Ticket ticket;
   private @Nullable QueryAttempt attempt;
   private int nodeFailureCount;
@@ -128,11 +133,39 @@ final class RunningQuery implements QueryResult {
     if (failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE
         && refusalCount < REFUSAL_BACKOFFS.size()) {
       control.sleep(REFUSAL_BACKOFFS.get(refusalCount++));
-      dispatchContext.failures().clear();
+      dispatchContext =
+          new DispatchContext(
+              refreshLayouts(dispatchContext.image(), services.newestImage().get()),
+              control.getDeadlineNanos(),
+              new ReplicaFailures());
     } else if (failure.getCode() != ErrorCode.UNAVAILABLE
         || ++nodeFailureCount > MAX_NODE_FAILURE_RESTARTS) {
       throw failure;
     }
+  }
+
+  /**
+   * Returns {@code pinned} with the newest placement of the scanned partitions, whose replicas may
+   * have moved. Versions stay, and a new replica that lacks one refuses the scan (Q2).
+   */
+  private MetadataImage refreshLayouts(MetadataImage pinned, MetadataImage newest) {
+    Map<Long, Partition> refreshed = new HashMap<>();
+    for (PartitionScan scan :
+        services.createPhysicalPlan(plan, pinned, feedback).listPartitionScans()) {
+      Partition current = newest.partitions().get(scan.partition().id());
+      if (current != null) {
+        refreshed.put(current.id(), scan.partition().withLayout(current.layout()));
+      }
+    }
+    return new MetadataImage(
+        pinned.journalIndex(),
+        pinned.cluster(),
+        pinned.nodes().plusAll(newest.nodes()),
+        pinned.catalog(),
+        pinned.accounts(),
+        pinned.partitions().plusAll(refreshed),
+        pinned.unfinishedTransactions(),
+        pinned.idBlocks());
   }
 
   private static YardmasterException translateFailure(EngineException failure) {

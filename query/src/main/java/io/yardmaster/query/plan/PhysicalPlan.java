@@ -7,6 +7,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.query.pruning.PartitionScan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -42,6 +43,18 @@ public sealed interface PhysicalPlan {
     for (PhysicalPlan input : getInputs()) {
       input.forEachNode(visitor);
     }
+  }
+
+  /** Returns what the scans at and below this node read. */
+  default List<PartitionScan> listPartitionScans() {
+    List<PartitionScan> partitions = new ArrayList<>();
+    forEachNode(
+        node -> {
+          if (node instanceof TableScan scan) {
+            partitions.addAll(scan.partitions());
+          }
+        });
+    return partitions;
   }
 
   /** Applies the root of {@code operator} to {@code inputs}, which stand for its logical inputs. */

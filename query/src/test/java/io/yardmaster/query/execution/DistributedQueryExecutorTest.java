@@ -188,6 +188,18 @@ class DistributedQueryExecutorTest {
   }
 
   @Test
+  void followsAMovedTabletAtThePinnedVersion() {
+    List<String> expectedRows =
+        warehouse.computeExpectedRows(scanTable(hubs), warehouse.getImage());
+    QueryResult result = fixture.openResult(scanTable(hubs));
+    warehouse.loadRandomRows(hubs, 5, new Random(3));
+    warehouse.moveReplicas(hubs.partitions().getEntries().getFirst().id(), 5);
+    fixture.nodes.setBehavior(Behavior.UNREACHABLE, 1, 2, 3);
+
+    assertThat(fixture.awaitRows(fixture.startReader(result))).isEqualTo(expectedRows);
+  }
+
+  @Test
   void refusesRatherThanReadALaggingReplica() {
     fixture.nodes.setBehaviorOfAll(Behavior.LAGGING);
 

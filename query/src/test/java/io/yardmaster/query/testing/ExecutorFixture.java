@@ -45,6 +45,7 @@ public final class ExecutorFixture {
             meterRegistry,
             nodes,
             nodeId -> !deadNodeIds.contains(nodeId),
+            warehouse::getImage,
             eventLoop,
             new Random(1));
   }

@@ -197,6 +197,20 @@ public final class TestWarehouse {
                         .withNextVersionVisible(addedRowCount)));
   }
 
+  /** Replaces all replicas of a partition with one on {@code nodeId}. */
+  public void moveReplicas(long partitionId, long nodeId) {
+    Partition partition = getImage().getPartition(partitionId);
+    TabletLayout layout =
+        partition
+            .layout()
+            .mapTablets(
+                1,
+                tablet ->
+                    new Tablet(
+                        tablet.id(), List.of(new Replica(nextId++, nodeId, ReplicaState.VOTING))));
+    partitions = partitions.plus(partitionId, partition.withLayout(layout));
+  }
+
   /** Returns the tablet's contents at {@code version}, one batch for each row. */
   public Stream<Batch> readTablet(
       long tabletId, long version, List<Column> columns, boolean includePartitionId) {
