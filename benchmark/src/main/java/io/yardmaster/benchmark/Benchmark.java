@@ -119,7 +119,8 @@ final class Benchmark implements AutoCloseable {
     ScenarioScript script = new ScenarioScript(scenario, options, deployment);
     Timeline timeline = measureTraffic(script, shape, report);
 
-    CheckResult nodeCheck = new CheckResult(0, 0, script.verifyNodes(report));
+    CheckResult nodeCheck =
+        new CheckResult(0, 0, script.verifyNodes(report, !options.skipsReplicaAudit));
     Progress.print("Checking the history");
     CheckResult check = nodeCheck.plus(driver.checkHistory());
     check.violations().stream()

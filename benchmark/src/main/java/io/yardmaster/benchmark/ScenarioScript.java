@@ -58,9 +58,9 @@ final class ScenarioScript {
   }
 
   /** After the traffic has ended, checks on the nodes that faults left no trace. */
-  List<Violation> verifyNodes(Report report) {
+  List<Violation> verifyNodes(Report report, boolean auditsReplicas) {
     List<Violation> violations = new ArrayList<>();
-    if (faultsInjected) {
+    if (faultsInjected && auditsReplicas) {
       Progress.print("Waiting for repair, and comparing all replicas");
       ReplicaAudit audit = new ReplicaAudit(getLocal().cluster().getNodes());
       audit.verifyRepair(REPAIR_TIMEOUT).ifPresent(violations::add);

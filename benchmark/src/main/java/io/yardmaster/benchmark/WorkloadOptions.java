@@ -66,6 +66,12 @@ final class WorkloadOptions {
   int drainSeconds = 60;
 
   @Option(
+      names = "--skip-replica-audit",
+      description =
+          "After a fault, checks the answers but does not compare all replicas, which takes minutes on large profiles.")
+  boolean skipsReplicaAudit;
+
+  @Option(
       names = "--nodes",
       paramLabel = "N",
       description = "Overrides the profile's storage nodes.")
