@@ -1,0 +1,60 @@
+# Placement: fewer nodes per partition
+
+## Problem
+
+The baseline puts each replica on the least loaded node. A partition of 48 buckets is then on 144 nodes, and a load of 60
+rows costs 288 calls and 288 fsyncs. On the 32-core VM a call costs a node about 0.7 ms of CPU, mostly in cold caches, and
+the one disk does about 20,000 fsyncs a second (8,100 from one process). The nodes used 21.7 cores.
+
+A query has the same problem. A simulation of replica choice gave 48 calls for one day of such a table, 118 for seven days
+and 244 for 105.
+
+## What limits the remedy
+
+Putting `k` buckets on the same three nodes divides the calls by `k`, and multiplies each of those nodes' rowsets by `k`. A
+node compacts 64 a second, and the hottest table has about 6 versions a second after grouping. So from `k` near 10 that
+table must be throttled at the customer's own rate.
+
+Putting all partitions of a table on the same nodes is best for queries, but an upsert table writes to seven partitions at
+once. We rejected it on paper: at `k` = 4 the hottest one would need 72 rowsets a second per node. Fixed, disjoint triples of
+nodes were rejected too, because a lost node would be rebuilt from only two sources.
+
+We chose groups of `k` buckets, different nodes for neighboring partitions, and the same nodes again every 8 partitions.
+
+## Measurements
+
+`customer` on a 32-core VM, one run of 30 to 45 s each, so differences below a factor of two mean little.
+
+| Build | `k` | Load p50, p99 ms | Query p50, p99 ms | Node cores |
+|---|---|---|---|---|
+| One transaction per load, no cache | 1 | 593, 1,473 | 183, 779 | 21.7 |
+| The same with only this change | 4 | 56, 370 | 20, 220 | 16.7 |
+| The same, with huge pages and earlier compilation on nodes | 4 | 114, 588 | 36, 290 | 15.5 |
+| With group commit and the first cache | 4 | 63, 640 | 20, 206 | 16.1 |
+| The same | 12 | 37, 209 | 12, 81 | 13.7 |
+| With the final cache, a larger young generation on nodes and a pre-touched coordinator heap | 16 | 23, 183 and 18, 351 | 6, 36 and 5, 28 | 9.2 and 8.1 |
+
+At 16 the p99 is the version budget holding back the hottest table, with rowset counts above 100. The default is 8.
+
+## What it costs
+
+Nodes' shares of the rowsets become uneven, and the busiest node sets the pace. At 30,000 to 60,000 loads a minute the
+cluster compacted 14,700 to 16,700 rowsets a second with `k` = 8, and 18,200 with 4, of a possible 19,200. In a model
+without CPU limits, 8 instead of 1 raises the customer's load p99 from 9 to 160 ms, and with slow compaction from 1.8 to
+3.7 s ([version-budget.md](version-budget.md)).
+
+So the gain is measured where 300 nodes share one machine's cores and disk. With a machine per node, calls run in parallel
+and a smaller group is probably better. That is unmeasured, and it is why the size is a setting.
+
+## Rebalancing by write load
+
+To win the evenness back, the master averages each partition's versions a second, and moves groups off nodes that are 10%
+above the mean and above 20 rowsets a second. We have no figure for its own gain. When nodes are added, its rounds and the
+storage rounds undid each other about five times before they settled. Moving only idle partitions for storage avoids that,
+but with it and a tolerance of 10%, three new nodes did not get within 10% of the mean replica count in 180 s.
+
+## A wrong turn: ZGC
+
+G1 pauses of 37 to 127 ms on the busy machine suggested ZGC for coordinators. Two runs with it had load p99s of 5 and 6.6 s
+and one spurious election, while the three heaps grew to 18 GB. We suspect first-touch page faults on the VM, but did not
+prove it. G1 with a fixed, pre-touched heap of 3 GB and four collector threads had no such stalls.
