@@ -5,6 +5,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ColumnList;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.OuterColumns;
@@ -15,10 +16,12 @@ import io.yardmaster.sql.tree.SortItem;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +68,25 @@ final class SelectBinder {
             sortKeys,
             bindRowCount(query.offset(), "OFFSET").orElse(0),
             bindRowCount(query.limit(), "LIMIT"));
-    return createResult(sorted, values, selectList);
+    return createResult(sorted, reuseSortKeys(values, sortKeys), selectList);
+  }
+
+  /**
+   * Reads each value that is a sort key from the sort's column. Unlike the key's operands, that
+   * column does not depend on how a LIMIT breaks ties.
+   */
+  private List<Expr> reuseSortKeys(List<Expr> values, List<SortExpression> sortKeys) {
+    Set<Expr> keys = new LinkedHashSet<>();
+    sortKeys.forEach(key -> keys.add(key.expression()));
+    ColumnList columns = new ColumnList(Algebra.getColumns(block.getNode()));
+    keys.forEach(columns::findOrAdd);
+    return values.stream()
+        .map(
+            value ->
+                keys.contains(value) && Expressions.hasColumns(value)
+                    ? new Expr.ColumnReference(columns.findOrAdd(value), value.type())
+                    : value)
+        .toList();
   }
 
   /** Removes the rows of the block for which {@code predicate} is not TRUE. */

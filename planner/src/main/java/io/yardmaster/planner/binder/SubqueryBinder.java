@@ -149,7 +149,7 @@ final class SubqueryBinder {
         createCall(
             "if",
             createCall("greater", results.getFirst(), new Constant(Types.BIGINT, 1L)),
-            Expressions.createError("Subquery returns more than 1 row", value.type()),
+            Expressions.createError(Expressions.MULTIPLE_ROWS_MESSAGE, value.type()),
             results.getLast());
     return algebra.project(aggregate, List.of(checkedValue));
   }

@@ -27,6 +27,9 @@ public final class Expressions {
   /** The literal NULL, until its context gives it a type. */
   public static final Constant UNTYPED_NULL = new Constant(Coercions.UNKNOWN, null);
 
+  /** The message of the evaluation error that a scalar subquery with several rows raises. */
+  public static final String MULTIPLE_ROWS_MESSAGE = "Subquery returns more than 1 row";
+
   private Expressions() {}
 
   /** Returns {@code value} with the type that it has as a SQL literal. */

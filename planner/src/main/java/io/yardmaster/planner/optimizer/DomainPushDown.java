@@ -3,6 +3,8 @@ package io.yardmaster.planner.optimizer;
 import static io.yardmaster.planner.expression.Expressions.concat;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
@@ -47,9 +50,22 @@ final class DomainPushDown {
     this.correlation = correlation;
     Map<Expr, Expr> outerColumns = correlation.getOuterColumns();
     domain = createDomain(algebra, outer, List.copyOf(outerColumns.values()));
+    checkDeterministic(converter, domain);
     domainColumns = Algebra.getColumns(domain);
     Iterator<Expr> columns = domainColumns.iterator();
     outerColumns.keySet().forEach(key -> domainColumnsByPlaceholder.put(key, columns.next()));
+  }
+
+  /** An outer row whose value is absent from {@code domain} would get a wrong subquery result. */
+  private static void checkDeterministic(ExpressionConverter converter, RelNode domain) {
+    Optional<String> cause = DeterminismAnalyzer.findNondeterminism(converter, domain);
+    if (cause.isPresent()) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED,
+          "This correlated subquery is not supported: it evaluates the outer query twice, and the"
+              + " outer values are nondeterministic because they depend on "
+              + cause.get());
+    }
   }
 
   /**

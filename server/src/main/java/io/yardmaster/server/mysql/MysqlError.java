@@ -1,6 +1,7 @@
 package io.yardmaster.server.mysql;
 
-import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.planner.expression.Expressions;
 
 /** MySQL's error numbers and SQLSTATE values, on which drivers and tools branch. */
 enum MysqlError {
@@ -28,6 +29,7 @@ enum MysqlError {
   WRONG_ARGUMENTS(1210, "HY000"),
   LOCK_DEADLOCK(1213, "40001"),
   NOT_SUPPORTED_YET(1235, "42000"),
+  SUBQUERY_MULTIPLE_ROWS(1242, "21000"),
   UNKNOWN_STATEMENT_HANDLER(1243, "HY000"),
   FUNCTION_DOES_NOT_EXIST(1305, "42000"),
   QUERY_INTERRUPTED(1317, "70100"),
@@ -47,8 +49,8 @@ enum MysqlError {
     this.sqlState = sqlState;
   }
 
-  static MysqlError fromCode(ErrorCode code) {
-    return switch (code) {
+  static MysqlError fromException(YardmasterException error) {
+    return switch (error.getCode()) {
       case INVALID_ARGUMENT, TYPE_MISMATCH -> WRONG_ARGUMENTS;
       case INVALID_DATA -> WRONG_VALUE_FOR_FIELD;
       case SYNTAX_ERROR -> PARSE_ERROR;
@@ -69,7 +71,11 @@ enum MysqlError {
       case FUNCTION_NOT_FOUND -> FUNCTION_DOES_NOT_EXIST;
       case VARIABLE_NOT_FOUND -> UNKNOWN_SYSTEM_VARIABLE;
       case INVALID_GROUPING -> WRONG_FIELD_WITH_GROUP;
-      case EVALUATION_ERROR -> DATA_OUT_OF_RANGE;
+      // The storage protocol has one status for all evaluation errors, so only the message differs.
+      case EVALUATION_ERROR ->
+          Expressions.MULTIPLE_ROWS_MESSAGE.equals(error.getMessage())
+              ? SUBQUERY_MULTIPLE_ROWS
+              : DATA_OUT_OF_RANGE;
       case CONFLICT -> LOCK_DEADLOCK; // Clients know to retry this one.
       case OVERLOADED -> OUT_OF_RESOURCES;
       case MEMORY_LIMIT -> OUT_OF_MEMORY;

@@ -131,7 +131,7 @@ final class ResponseWriter {
         if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
           logger.error("A MySQL command failed", error);
         }
-        writeError(MysqlError.fromCode(error.getCode()), error.getMessage());
+        writeError(MysqlError.fromException(error), error.getMessage());
       }
     }
   }
