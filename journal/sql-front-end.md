@@ -71,3 +71,7 @@ planner: `COUNT(*)` beside a DISTINCT aggregate was NULL over no rows, because o
 The generator has no BOOLEAN, DOUBLE or DATETIME columns, and uses no string as a number. Rereading the
 conversions found three silent errors there: `flag > -1` was rewritten to `flag >= TRUE`, and `flags & 0x10` and
 `TIME_TO_SEC(TIMEDIFF(a, b))` were NULL. Implicit conversions remain the least tested part.
+
+A later comparison of 427 expressions over BOOLEAN, DOUBLE, DATE, DATETIME, DECIMAL and string columns with MariaDB found
+differences in invalid values, fractional seconds, the rounding of ties and the types of temporal results.
+[docs/sql.md](../docs/sql.md) lists the main ones.

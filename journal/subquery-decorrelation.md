@@ -39,13 +39,35 @@ FALSE into NULL.
 
 The second evaluation must see the same outer values as the first. A `LIMIT` without a total order could choose other rows,
 so the domain is taken without it. That is not possible if the value is an aggregate or window result over such a `LIMIT`,
-or a floating-point sum; with a correlation other than an equality, the subquery can then miss an outer row.
+or a floating-point sum. The subquery could then miss an outer row, which is a silent wrong answer. The options were:
+
+- Evaluate the outer query once and share its rows. This is correct for every query, but plans are trees, and the executor
+  has no shared operator. Not built.
+- **Refuse the query.** `DeterminismAnalyzer` tracks, for each column and for the set of rows, what can make it differ, and
+  the error names that cause. It knows no unique keys, so it also refuses some deterministic queries.
+
+Its first version refused 9 of 1,002 generated queries, all deterministic. A correlated `ORDER BY 1 LIMIT 1` becomes a
+`ROW_NUMBER` whose ties affect only unused columns, and a selected sort key was computed again from its operands. With both
+handled, it refuses none of the first 4,002.
 
 ## The reference can be wrong too
 
 Two generated queries differed from DuckDB 1.5.6, both with ROLLUP in a correlated subquery over no rows. DuckDB returns the
 total row when the outer value is written as a literal, and loses it when it is correlated, unless the result is a COUNT.
-Our first probe used COUNT and so cleared DuckDB wrongly. The generator now avoids this shape, and `queries.test` covers it.
+Our first probe used COUNT and so cleared DuckDB wrongly. A third, from the default seed, has a window over an aggregate of
+no rows in a correlated derived table.
 
-A third, from the default seed, counts the rows of a correlated derived table that aggregates no rows. DuckDB gives 1 with
-the outer value as a literal, as we do, and 0 with the correlation. The generator still produces it.
+A separate review derived the results by hand, from the rule that an empty grouping set has one row for any input. All
+three are in `queries.test`. For an outer row that matches nothing:
+
+| Subquery | By hand | Yardmaster | DuckDB, literal | DuckDB, correlated |
+|---|---|---|---|---|
+| Maximum of `grouping(a)` over `ROLLUP (a)` | 1 | 1 | 1 | NULL |
+| Sum of `grouping(a, b)` over `CUBE (a, b)` | 3 | 3 | 3 | NULL |
+| Sum of `count(*) OVER (ORDER BY sum(a))` | 1 | 1 | 1 | NULL |
+
+So DuckDB is wrong in both cases, and so was the test: it omitted the first shape, and failed on the second and on the
+documented limit on operators. It now generates both shapes, with the same seed. When the answers differ, DuckDB runs an
+equivalent text whose total rows are a `SELECT` without `FROM`, and our answer must equal that one exactly. Such cases (3 of
+the first 4,002) and documented refusals are printed and bounded. The second evaluation is still DuckDB's, so an error that
+both databases share stays undetected.

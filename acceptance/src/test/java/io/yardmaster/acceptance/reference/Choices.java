@@ -9,8 +9,10 @@ import java.util.stream.Stream;
  * The random choices of one generated query. Literals have a generator of their own, so that one
  * {@code structure} seed gives queries that differ only in their values and can share a cached
  * plan.
+ *
+ * @param separatesTotalRows selects an equivalent text of the same query; see {@link Grouping}
  */
-record Choices(RandomGenerator structure, RandomGenerator literals) {
+record Choices(RandomGenerator structure, RandomGenerator literals, boolean separatesTotalRows) {
   int nextInt(int bound) {
     return structure.nextInt(bound);
   }

@@ -22,6 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Compares the answers to generated queries with DuckDB's, while loads change the tables. The
  * system properties {@code yardmaster.seed} and {@code yardmaster.queryCount} vary the long runs.
+ *
+ * <p>An answer that differs passes only if DuckDB returns exactly that answer for the equivalent
+ * text that {@link Grouping} writes. An error passes only if it is a documented refusal. Both cases
+ * are printed, and their frequency is bounded.
  */
 class GeneratedQueryTest {
   private static final long SEED = Long.getLong("yardmaster.seed", 1);
@@ -34,6 +38,8 @@ class GeneratedQueryTest {
   private static final int MAX_FAILURE_COUNT = 20;
   private static final int QUERIES_PER_DATA_SET = 1_000;
   private static final Pattern ORDERED_QUERY = Pattern.compile("ORDER BY [^()]*$");
+  private static final Pattern DOCUMENTED_REFUSAL =
+      Pattern.compile("the number of operators|the outer values are nondeterministic");
   private static final MathContext COMPARED_DIGITS = new MathContext(9);
 
   private final SplittableRandom random = new SplittableRandom(SEED);
@@ -41,6 +47,8 @@ class GeneratedQueryTest {
   private int comparedCount;
   private int nonEmptyCount;
   private int refusedByReferenceCount;
+  private int refusedCount;
+  private int referenceErrorCount;
 
   @Test
   void agreesWithDuckDb() throws SQLException {
@@ -78,14 +86,22 @@ class GeneratedQueryTest {
         }
       }
       System.out.printf(
-          "seed=%d compared=%d nonEmpty=%d refusedByReference=%d failures=%d%n",
-          SEED, comparedCount, nonEmptyCount, refusedByReferenceCount, failures.size());
+          "seed=%d compared=%d nonEmpty=%d refusedByReference=%d refused=%d referenceErrors=%d failures=%d%n",
+          SEED,
+          comparedCount,
+          nonEmptyCount,
+          refusedByReferenceCount,
+          refusedCount,
+          referenceErrorCount,
+          failures.size());
     }
     assertThat(failures.stream().sorted(Comparator.comparingInt(String::length)))
         .as("seed=%d", SEED)
         .isEmpty();
     assertThat(nonEmptyCount).isGreaterThan(comparedCount / 2);
     assertThat(refusedByReferenceCount).isLessThan(comparedCount / 10);
+    assertThat(refusedCount).isLessThanOrEqualTo(comparedCount / 1_000);
+    assertThat(referenceErrorCount).isLessThanOrEqualTo(comparedCount / 100);
   }
 
   private void createTables(JdbcDatabase actual, JdbcDatabase reference) throws SQLException {
@@ -128,21 +144,29 @@ class GeneratedQueryTest {
           loadRows(table, 3, actual, reference);
         }
       }
-      Choices choices =
-          new Choices(new SplittableRandom(querySeed), new SplittableRandom(~querySeed + variant));
       compareAnswer(
-          new QueryGenerator(choices, List.of(), choices.nextInt(3)).generateStatement(),
+          generateStatement(querySeed, variant, /* separatesTotalRows= */ false),
+          generateStatement(querySeed, variant, /* separatesTotalRows= */ true),
           actual,
           reference);
     }
   }
 
-  private void compareAnswer(String sql, JdbcDatabase actual, JdbcDatabase reference) {
+  private static String generateStatement(long querySeed, int variant, boolean separatesTotalRows) {
+    Choices choices =
+        new Choices(
+            new SplittableRandom(querySeed),
+            new SplittableRandom(~querySeed + variant),
+            separatesTotalRows);
+    return new QueryGenerator(choices, List.of(), choices.nextInt(3)).generateStatement();
+  }
+
+  private void compareAnswer(
+      String sql, String equivalentSql, JdbcDatabase actual, JdbcDatabase reference) {
     boolean isOrdered = ORDERED_QUERY.matcher(sql).find();
     List<String> expectedRows;
     try {
-      String referenceSql = sql.replace("<=>", "IS NOT DISTINCT FROM").replace(" DIV ", " // ");
-      expectedRows = formatRows(reference.readRows(referenceSql), isOrdered);
+      expectedRows = formatRows(reference.readRows(translateToDuckDb(sql)), isOrdered);
     } catch (SQLException _) {
       refusedByReferenceCount++;
       return;
@@ -151,13 +175,32 @@ class GeneratedQueryTest {
     nonEmptyCount += expectedRows.isEmpty() ? 0 : 1;
     try {
       List<String> actualRows = formatRows(actual.readRows(sql), isOrdered);
-      if (!actualRows.equals(expectedRows)) {
-        reportFailure(
-            "%n%s%nexpected: %.400s%nactual:   %.400s%n".formatted(sql, expectedRows, actualRows));
+      if (actualRows.equals(expectedRows)) {
+        return;
+      }
+      String difference =
+          "%n%s%nexpected: %.400s%nactual:   %.400s%n".formatted(sql, expectedRows, actualRows);
+      List<String> equivalentRows =
+          formatRows(reference.readRows(translateToDuckDb(equivalentSql)), isOrdered);
+      if (actualRows.equals(equivalentRows)) {
+        referenceErrorCount++;
+        System.out.println("DuckDB returns the actual rows for an equivalent query:" + difference);
+      } else {
+        reportFailure("%sequivalent query: %.400s%n".formatted(difference, equivalentRows));
       }
     } catch (SQLException e) {
-      reportFailure("%n%s%n%.400s%n".formatted(sql, e));
+      String description = "%n%s%n%.400s%n".formatted(sql, e);
+      if (DOCUMENTED_REFUSAL.matcher(e.toString()).find()) {
+        refusedCount++;
+        System.out.println("Refused as documented:" + description);
+      } else {
+        reportFailure(description);
+      }
     }
+  }
+
+  private static String translateToDuckDb(String sql) {
+    return sql.replace("<=>", "IS NOT DISTINCT FROM").replace(" DIV ", " // ");
   }
 
   private void reportFailure(String description) {

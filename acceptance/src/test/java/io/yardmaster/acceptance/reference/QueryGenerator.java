@@ -155,16 +155,19 @@ final class QueryGenerator {
 
   private Source generateGrouping(Source input, boolean hasKeys) {
     List<Operand> operands = new ArrayList<>();
-    String sql = input.sql();
+    List<String> keys = List.of();
+    String groupBy = "";
+    boolean hasTotalRow = true;
     if (hasKeys) {
       operands.addAll(choices.generateList(2, () -> choices.chooseFrom(input.operands())));
-      String keys = operands.stream().map(Operand::sql).distinct().collect(joining(", "));
-      // In a correlated subquery, DuckDB loses the total row of a ROLLUP over no rows.
-      boolean isPlain = !outerColumns.isEmpty() || choices.nextChance(80);
-      sql +=
-          " GROUP BY " + (isPlain ? keys : choices.chooseText("ROLLUP (", "CUBE (") + keys + ")");
+      keys = operands.stream().map(Operand::sql).distinct().toList();
+      String keyList = String.join(", ", keys);
+      hasTotalRow = !choices.nextChance(80);
+      groupBy =
+          " GROUP BY "
+              + (hasTotalRow ? choices.chooseText("ROLLUP (", "CUBE (") + keyList + ")" : keyList);
       if (choices.nextChance(20)) {
-        operands.add(new Operand("grouping(" + keys + ")", INTEGER));
+        operands.add(new Operand("grouping(" + keyList + ")", INTEGER));
       }
     }
     for (ValueType type : ValueType.values()) {
@@ -178,10 +181,23 @@ final class QueryGenerator {
       operands.add(new Operand(function + generatePlainValue(type, input.operands()) + ")", type));
     }
     operands.add(new Operand("count(*)", INTEGER));
-    if (choices.nextChance(25)) {
-      sql += " HAVING " + createExpressions(operands).generatePredicate(1) + " OR count(*) = 2";
+    if (hasTotalRow && choices.separatesTotalRows() && !outerColumns.isEmpty()) {
+      Grouping grouping = new Grouping("g" + depth, input.sql(), groupBy, keys, operands);
+      return generateGroupFilter(
+          " FROM " + grouping.formatDerivedTable(), "WHERE", grouping.getColumns());
     }
-    return new Source(sql, operands);
+    return generateGroupFilter(input.sql() + groupBy, "HAVING", operands);
+  }
+
+  /** The last of {@code operands} is the group's row count. */
+  private Source generateGroupFilter(String sql, String keyword, List<Operand> operands) {
+    if (!choices.nextChance(25)) {
+      return new Source(sql, operands);
+    }
+    String predicate = createExpressions(operands).generatePredicate(1);
+    return new Source(
+        "%s %s %s OR %s = 2".formatted(sql, keyword, predicate, operands.getLast().sql()),
+        operands);
   }
 
   /** Rows that tie in the order have equal arguments, or the call does not tell them apart. */
