@@ -50,3 +50,10 @@ under test.
 
 `cluster status` took 1.6 s of CPU time on a loaded 8-core VM. A class archive for the command
 lowered that only to 1.4 s (one run each; picocli's classes were not archived), and was left out.
+
+## The fencing check had a second writer
+
+On two cores the check once reported that two nodes had changed when the old master's orders arrived. It compared the nodes
+while the *new* master could still reach them, and a rebalancing move changes exactly two nodes. We did not capture the
+change itself, so that cause is inferred. The check now holds back the other coordinators' traffic during the comparison.
+The comparison is the same, and any change can now only be the old master's.

@@ -106,7 +106,9 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private static final class SharedHolder {
-    static final TestCluster INSTANCE = builder().start();
+    // Tests count replicas, and a move adds one for a moment.
+    static final TestCluster INSTANCE =
+        builder().putCoordinatorSetting("max_concurrent_moves", "0").start();
 
     static {
       Runtime.getRuntime().addShutdownHook(new Thread(INSTANCE::close));

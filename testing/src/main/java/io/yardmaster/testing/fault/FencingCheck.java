@@ -73,7 +73,18 @@ public final class FencingCheck {
       return new ReplicaAudit(cluster.getNodes())
           .verifyRepair(TIMEOUT)
           .map(violation -> new Result(Map.of(), List.of(violation)))
-          .orElseGet(() -> deliverStaleOrders(List.of(pause, heldOrders)));
+          .orElseGet(() -> deliverOnlyStaleOrders(master, List.of(pause, heldOrders)));
+    }
+  }
+
+  /** The new master may be moving replicas, so its orders are held back during the comparison. */
+  private Result deliverOnlyStaleOrders(Member oldMaster, List<Fault> obstacles) {
+    List<Member> others =
+        cluster.getCoordinators().stream().filter(member -> !member.equals(oldMaster)).toList();
+    try (Fault _ = network.blockOneWay(others, cluster.getNodes())) {
+      // Lets the orders and clones that have already reached the nodes finish.
+      Polling.sleep(QUIET_DURATION);
+      return deliverStaleOrders(obstacles);
     }
   }
 
