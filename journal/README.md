@@ -1,0 +1,61 @@
+# Design decisions
+
+One file per decision, with its options, numbers and wrong guesses. G1 to G11 name the performance goals, and S1 to S12 the
+safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
+
+## Foundations
+
+- [The main job and the target](main-job-and-target.md)
+- [One master, with the data path kept off it](single-master.md)
+- [A storage protocol of our own](own-protocol.md)
+- [Freezing the storage protocol](protocol-freeze.md)
+- [The baseline](baseline.md)
+
+## Storage node and engine
+
+- [What the nodes' functions mean](function-semantics.md)
+- [An engine that is fast under C1](engine-design.md)
+- [One log for the node's state and data](node-storage.md)
+- [Who syncs and who replies on a node](node-threads.md)
+- [Which rowsets the node merges](node-compaction.md)
+- [Folding runs in the node's scans](node-scans.md)
+- [The one change to the frozen node](node-data-loss.md)
+
+## Journal and master
+
+- [The Raft library, and what it took to trust it](raft-library.md)
+- [Transport: length-prefixed frames, and one connection per traffic class](transport.md)
+- [A voter that returns with an empty, old or damaged disk](voter-amnesia.md)
+- [What a commit and a visible record carry](commit-evidence.md)
+- [A label index that never pauses replay](label-index.md)
+- [Metadata at a million tablets and 50 million labels](metadata-scale.md)
+- [Placement: fewer nodes per partition](placement.md)
+- [Repair as one loop per tablet](repair-loop.md)
+- [Adopting a live tier](adoption.md)
+
+## Loads
+
+- [Reading loads: threads, parsers and ambiguous files](load-input.md)
+- [Group commit that keeps labels](group-commit.md)
+- [The version budget](version-budget.md)
+- [UPDATE without lost updates](update-conflicts.md)
+
+## SQL and queries
+
+- [Distributed plans: assume the cheap case, restart when it is wrong](distributed-plans.md)
+- [Join order from row counts alone](join-order.md)
+- [The cost of a look-up](look-up-path.md)
+- [The MySQL front end: one virtual thread per connection, and memory counted in tokens](mysql-front-end.md)
+- [Salted hashes with a login protocol that has no salt](password-storage.md)
+- [A plan cache for changing literals](plan-cache.md)
+- [Replica choice, retries and hedging](replica-choice.md)
+- [The result cache](result-cache.md)
+- [The SQL front end](sql-front-end.md)
+- [Decorrelating subqueries](subquery-decorrelation.md)
+
+## Testing
+
+- [Checking real answers under concurrent loads](history-checker.md)
+- [A deterministic simulator](simulator.md)
+- [Faults on real processes](fault-harness.md)
+- [An independent check of the promises](promise-check.md)

@@ -1,0 +1,32 @@
+# Safety rules and goals
+
+Comments and journal entries cite these by number.
+
+| Rule | |
+|---|---|
+| S1 | The epoch is the Raft term plus an offset. A master orders nothing before a record of its term has committed. |
+| S2 | Orders follow from committed records only, and stay correct however late they arrive. |
+| S3 | A node's process is obeyed and counted only after its registration is journaled. A restart voids its earlier evidence. |
+| S4 | Replay decides a commit: free labels, an open id block, existing partitions, staged majorities. The first outcome is final. |
+| S5 | Rowsets are discarded only once the journal shows that they can never commit. An unknown outcome is reported as unknown. |
+| S6 | One record makes a transaction visible, after its predecessors, once a majority of each tablet holds it. |
+| S7 | Labels belong to a database and are kept forever. |
+| S8 | A query passes a read barrier that starts after it arrived. No rule depends on a clock. |
+| S9 | Replay decides replica changes. A replica votes once it has caught up, and goes only if enough complete ones stay. |
+| S10 | Only replicas that this journal placed are dropped. DROP and TRUNCATE can be undone. |
+| S11 | A coordinator with an old or empty disk catches up before it votes or answers. |
+| S12 | Queues, buffers and caches are bounded, and overload is refused early. |
+
+| Goal | |
+|---|---|
+| G1 | At the customer's rate, a third of the baseline's p99s, and a load p50 of 30 ms |
+| G2 | 60,000 loads a minute sustained; at least 20,000 |
+| G3 | 11,500 labeled one-row loads a second into one table |
+| G4 | With slow compaction: no refusal, level rowset counts, load p99 under 3 s |
+| G5 | A failover stalls loads for under 2 s |
+| G6 | A report storm raises load p99 by at most half; 10 ms of CPU per 10,000 replicas |
+| G7 | A dead, paused or slow node at most doubles the p99s |
+| G8 | 3,000 queries a second; 35,000 look-ups without the result cache, and 60,000 with it |
+| G9 | 500 MB of heap per million tablets, whatever the number of labels |
+| G10 | Twice the sustained rate for a minute is survived, and p99 recovers within 10 s |
+| G11 | Both p99s under 1 s on 1,000 nodes with a million tablets |
