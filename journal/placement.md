@@ -50,8 +50,14 @@ and a smaller group is probably better. That is unmeasured, and it is why the si
 
 To win the evenness back, the master averages each partition's versions a second, and moves groups off nodes that are 10%
 above the mean and above 20 rowsets a second. We have no figure for its own gain. When nodes are added, its rounds and the
-storage rounds undid each other about five times before they settled. Moving only idle partitions for storage avoids that,
-but with it and a tolerance of 10%, three new nodes did not get within 10% of the mean replica count in 180 s.
+storage rounds undid each other about five times before they settled.
+
+Filling new nodes is not solved. `MaintenanceTest` passes on 5 nodes, but on 30 it wants three new nodes within 10% of the
+mean replica count after 180 s, and failed four times. We first blamed the planner's preference for idle partitions and its
+10% tolerance, and changed both. Then we blamed the throttle. Both guesses were wrong: the second and third runs showed no
+move at all, on a disk that was 91% full, which put every node above the watermark. On an empty disk the least filled node
+reached 1,133 replicas, against a mean of 1,707. We do not know whether that is slowness, or write moves giving new nodes
+the largest partitions, so that they are even by size.
 
 ## A wrong turn: ZGC
 
