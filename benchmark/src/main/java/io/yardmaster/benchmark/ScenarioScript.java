@@ -114,6 +114,10 @@ final class ScenarioScript {
     RandomFaults faults =
         new RandomFaults(
             getLocal().cluster(), network, options.faultKinds, options.seed, Progress::print);
+    if (options.keepsFirstMembersRunning) {
+      faults.exemptFromRestarts(getLocal().cluster().getCoordinators().getFirst());
+      faults.exemptFromRestarts(getLocal().cluster().getNodes().getFirst());
+    }
     long endNanos = DriverClock.readNanos() + duration.toNanos();
     while (DriverClock.readNanos() < endNanos) {
       faults.runRound();

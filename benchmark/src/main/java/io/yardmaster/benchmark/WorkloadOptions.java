@@ -127,6 +127,12 @@ final class WorkloadOptions {
       description = "Limits random-faults to some of: ${COMPLETION-CANDIDATES}.")
   List<FaultKind> faultKinds = List.of(FaultKind.values());
 
+  @Option(
+      names = "--soak",
+      description =
+          "random-faults never restarts the first coordinator and the first node, so that a leak shows.")
+  boolean keepsFirstMembersRunning;
+
   void validate() {
     require(
         scenarios.size() == 1 || scenarios.stream().noneMatch(Scenario::runsAlone),

@@ -20,6 +20,11 @@ public enum FaultKind {
   ROLL_BACK_DISK,
   CORRUPT_DISK;
 
+  /** A member on a full disk exits as soon as it writes. */
+  boolean endsProcess() {
+    return this == KILL || this == SKEW_CLOCK || this == FILL_DISK || destroysData();
+  }
+
   /** The promises cover one such fault per tier at a time, so the next one waits for repair. */
   boolean destroysData() {
     return this == WIPE_DISK || this == ROLL_BACK_DISK || this == CORRUPT_DISK;

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class RandomFaults {
   private final List<FaultKind> kinds;
   private final SplittableRandom seeds;
   private final Consumer<String> log;
+  private final Set<Member> longLivedMembers = new HashSet<>();
 
   /** Members that may still exit because of an earlier fault. */
   private final Map<Member, FaultKind> damagedMembers = new HashMap<>();
@@ -50,6 +52,11 @@ public final class RandomFaults {
     this.kinds = List.copyOf(kinds);
     this.seeds = new SplittableRandom(seed);
     this.log = log;
+  }
+
+  /** Exempts {@code member} from the faults that end a process, since a restart hides a leak. */
+  public void exemptFromRestarts(Member member) {
+    longLivedMembers.add(member);
   }
 
   /** Runs one round, and returns when every member serves again. */
@@ -92,12 +99,17 @@ public final class RandomFaults {
         remaining > 0;
         remaining--) {
       Member member = drawElement(drawElement(groups, random), random);
-      FaultKind kind = drawElement(kinds, random);
+      FaultKind kind = drawKind(member, random);
       if (!kind.destroysData() || tiersWithDataLoss.add(member.kind())) {
         plan.putIfAbsent(member, kind);
       }
     }
     return plan;
+  }
+
+  private FaultKind drawKind(Member member, RandomGenerator random) {
+    FaultKind kind = drawElement(kinds, random);
+    return kind.endsProcess() && longLivedMembers.contains(member) ? FaultKind.PAUSE : kind;
   }
 
   private Fault injectFault(FaultKind kind, Member member, RandomGenerator random) {
