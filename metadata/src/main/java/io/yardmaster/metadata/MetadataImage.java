@@ -10,6 +10,7 @@ import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
+import java.util.Collection;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -80,6 +81,13 @@ public record MetadataImage(
   /** Returns the table of a partition of this image, even if either is recycled. */
   public Table getTableOf(Partition partition) {
     return requireNonNull(catalog.tables().get(partition.tableId()));
+  }
+
+  /** Returns whether the nodes have created the replicas of each partition that still exists. */
+  public boolean areReplicasCreated(Collection<Long> partitionIds) {
+    return partitionIds.stream()
+        .map(partitions::get)
+        .allMatch(partition -> partition == null || partition.created());
   }
 
   /** Returns whether a commit of {@code txnId} could still be accepted (S4). */

@@ -22,6 +22,11 @@ public record Table(
         .findFirst();
   }
 
+  /** Returns the column with {@code columnId}, or throws {@code COLUMN_NOT_FOUND}. */
+  public ColumnDefinition getColumn(int columnId) {
+    return definition.getColumns(getColumnIndex(columnId));
+  }
+
   /** Returns the index in the definition of the column with {@code columnId}. */
   public int getColumnIndex(int columnId) {
     for (int index = 0; index < definition.getColumnsCount(); index++) {
