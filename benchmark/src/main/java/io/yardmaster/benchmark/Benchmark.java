@@ -8,6 +8,7 @@ import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.report.CacheCounters;
 import io.yardmaster.benchmark.report.NodeMonitor;
 import io.yardmaster.benchmark.report.Report;
+import io.yardmaster.benchmark.report.RequestSummary;
 import io.yardmaster.benchmark.report.ResourceMeter;
 import io.yardmaster.benchmark.report.Roofline;
 import io.yardmaster.benchmark.report.Timeline;
@@ -54,7 +55,13 @@ final class Benchmark implements AutoCloseable {
         deployment instanceof Deployment.Local
             ? "benchmark"
             : "benchmark_" + Instant.now().getEpochSecond();
-    driver = new Driver(deployment.coordinators(), database, warehouse, options.seed);
+    driver =
+        new Driver(
+            deployment.coordinators(),
+            database,
+            warehouse,
+            options.seed,
+            options.getClientSecurity());
   }
 
   /** Prints one JSON line per run, and returns the number of violations. */
@@ -161,6 +168,10 @@ final class Benchmark implements AutoCloseable {
       TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
       printErrors(result);
       report.putTraffic(result, samples, script.getFailedCoordinators());
+      if (traffic.getBackgroundRequests().getFinishedCount() > 0) {
+        report.putSection(
+            "background", RequestSummary.summarizeLog(traffic.getBackgroundRequests(), result));
+      }
       report.putSection(
           "cache_hit_rate",
           CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));

@@ -1,8 +1,11 @@
 package io.yardmaster.benchmark;
 
+import io.yardmaster.benchmark.driver.BackgroundJob;
+import io.yardmaster.benchmark.driver.LoadTransport;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** What happens during a run; docs/benchmark.md describes each. */
 enum Scenario {
@@ -19,6 +22,14 @@ enum Scenario {
   LOOK_UPS,
   ZIPF_LOOK_UPS,
   OVERLOAD,
+  LOAD_BURST,
+  BACKFILL,
+  BULK_LOAD,
+  DDL,
+  SLOW_SENDERS,
+  CONNECTION_PER_LOAD,
+  TWO_PHASE,
+  INSERT,
   RANDOM_FAULTS;
 
   Map<String, String> getNodeSettings() {
@@ -32,13 +43,34 @@ enum Scenario {
 
   /** Returns whether the driver must start the cluster, to configure it or to inject faults. */
   boolean needsOwnCluster() {
-    return !EnumSet.of(STEADY, HOT_TABLE, QUERY_BURST, LOOK_UPS, ZIPF_LOOK_UPS, OVERLOAD)
-        .contains(this);
+    return !getNodeSettings().isEmpty()
+        || EnumSet.of(MASTER_KILL, MASTER_PAUSE, NODE_KILL, NODE_PAUSE, NODE_SLOW, RANDOM_FAULTS)
+            .contains(this);
   }
 
   /** Returns whether its cluster or its tables would distort the figures of another scenario. */
   boolean runsAlone() {
     return this == HOT_TABLE || this == RANDOM_FAULTS || !getNodeSettings().isEmpty();
+  }
+
+  LoadTransport getLoadTransport() {
+    return switch (this) {
+      case DDL -> LoadTransport.NAMED_COLUMNS;
+      case SLOW_SENDERS -> LoadTransport.SLOW_BODY;
+      case CONNECTION_PER_LOAD -> LoadTransport.CONNECTION_PER_LOAD;
+      case TWO_PHASE -> LoadTransport.TWO_PHASE;
+      case INSERT -> LoadTransport.INSERT;
+      default -> LoadTransport.KEEP_ALIVE;
+    };
+  }
+
+  Optional<BackgroundJob> findBackgroundJob() {
+    return switch (this) {
+      case BACKFILL -> Optional.of(BackgroundJob.BACKFILL);
+      case BULK_LOAD -> Optional.of(BackgroundJob.BULK_LOAD);
+      case DDL -> Optional.of(BackgroundJob.DDL);
+      default -> Optional.empty();
+    };
   }
 
   /** Returns the name on the command line. */

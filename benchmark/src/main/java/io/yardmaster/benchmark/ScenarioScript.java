@@ -23,6 +23,7 @@ import java.util.function.BiFunction;
 /** The events of one run of a scenario, while its traffic is flowing. */
 final class ScenarioScript {
   private static final int BURST_QUERY_COUNT = 1500;
+  private static final Duration SENDER_OUTAGE = Duration.ofMinutes(2);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
 
   private final Scenario scenario;
@@ -45,6 +46,7 @@ final class ScenarioScript {
       injectRandomFaults(traffic, duration);
       return;
     }
+    scenario.findBackgroundJob().ifPresent(traffic::startBackgroundJob);
     Polling.sleep(duration.dividedBy(3));
     try (Fault _ = startEvent(traffic)) {
       Polling.sleep(duration.dividedBy(3));
@@ -87,18 +89,15 @@ final class ScenarioScript {
         traffic.sendQueryBurst(BURST_QUERY_COUNT);
         yield () -> {};
       }
+      case LOAD_BURST -> {
+        traffic.sendLoadBurst(SENDER_OUTAGE);
+        yield () -> {};
+      }
       case OVERLOAD -> {
         traffic.setLoadRateFactor(2);
         yield () -> traffic.setLoadRateFactor(1);
       }
-      case STEADY,
-          HOT_TABLE,
-          SLOW_COMPACTION,
-          REPORT_STORM,
-          LOOK_UPS,
-          ZIPF_LOOK_UPS,
-          RANDOM_FAULTS ->
-          () -> {};
+      default -> () -> {};
     };
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark;
 
+import io.yardmaster.benchmark.driver.ClientSecurity;
 import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.workload.KeyModel;
 import io.yardmaster.benchmark.workload.QueryMix;
@@ -8,6 +9,7 @@ import io.yardmaster.benchmark.workload.Warehouse;
 import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.testing.fault.FaultInjector;
 import io.yardmaster.testing.fault.FaultKind;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -81,6 +83,29 @@ final class WorkloadOptions {
   Optional<Integer> tabletCount = Optional.empty();
 
   @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description = "Spreads the tablets over this many tables.")
+  Optional<Integer> tableCount = Optional.empty();
+
+  @Option(
+      names = "--extra-columns",
+      paramLabel = "N",
+      description = "Widens every table by this many columns (default: 0).")
+  int extraColumnCount;
+
+  @Option(
+      names = "--tls-certificate",
+      paramLabel = "FILE",
+      description = "Sends loads over HTTPS, and trusts this PEM certificate.")
+  Optional<Path> trustedCertificateFile = Optional.empty();
+
+  @Option(
+      names = "--restricted-user",
+      description = "Sends the traffic as a new user with a password and a grant for each table.")
+  boolean restrictedUser;
+
+  @Option(
       names = "--buckets",
       split = ",",
       paramLabel = "N",
@@ -145,6 +170,9 @@ final class WorkloadOptions {
     require(
         seconds > 0 && rowsPerTablet > 0 && getConnectionCount() > 0,
         "--seconds, --rows-per-tablet and --connections must be positive");
+    require(
+        tableCount.orElse(1) > 0 && extraColumnCount >= 0,
+        "--tables must be positive, and --extra-columns must not be negative");
     require(getNodeCount() >= 3, "Invalid --nodes=" + getNodeCount() + ", expected at least 3");
     require(
         !scenarios.contains(Scenario.RANDOM_FAULTS)
@@ -163,15 +191,24 @@ final class WorkloadOptions {
   }
 
   Warehouse createWarehouse() {
-    if (isHotTable()) {
-      return new Warehouse(List.of(HOT_TABLE));
-    }
-    return Warehouse.createScaled(
-        tabletCount.orElse(profile.tabletCount),
+    return (isHotTable() ? new Warehouse(List.of(HOT_TABLE)) : createScaledWarehouse())
+        .withExtraColumns(extraColumnCount);
+  }
+
+  ClientSecurity getClientSecurity() {
+    return new ClientSecurity(trustedCertificateFile, restrictedUser);
+  }
+
+  private Warehouse createScaledWarehouse() {
+    int tablets = tabletCount.orElse(profile.tabletCount);
+    Warehouse.BucketCounts buckets =
         bucketCounts.isEmpty()
             ? profile.bucketCounts
             : new Warehouse.BucketCounts(
-                bucketCounts.get(0), bucketCounts.get(1), bucketCounts.get(2)));
+                bucketCounts.get(0), bucketCounts.get(1), bucketCounts.get(2));
+    return tableCount
+        .map(tables -> Warehouse.createWithTableCount(tables, tablets, buckets))
+        .orElseGet(() -> Warehouse.createScaled(tablets, buckets));
   }
 
   /**
@@ -194,7 +231,12 @@ final class WorkloadOptions {
         for (int clientCount : isHotTable() ? clientCounts : List.of(0)) {
           shapes.add(
               new TrafficShape(
-                  loadRate, clientCount, queryRate, mix, scenario == Scenario.RANDOM_FAULTS));
+                  loadRate,
+                  clientCount,
+                  queryRate,
+                  mix,
+                  scenario == Scenario.RANDOM_FAULTS,
+                  scenario.getLoadTransport()));
         }
       }
     }

@@ -38,6 +38,8 @@ public final class Driver implements AutoCloseable {
   private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<CoordinatorClient> coordinators;
+  private final List<CoordinatorClient> trafficClients;
+  private final ClientSecurity security;
   private final String database;
   private final Warehouse warehouse;
   private final SplittableRandom seeds;
@@ -49,21 +51,38 @@ public final class Driver implements AutoCloseable {
 
   public Driver(
       List<CoordinatorClient> coordinators, String database, Warehouse warehouse, long seed) {
+    this(coordinators, database, warehouse, seed, ClientSecurity.NONE);
+  }
+
+  public Driver(
+      List<CoordinatorClient> coordinators,
+      String database,
+      Warehouse warehouse,
+      long seed,
+      ClientSecurity security) {
     this.coordinators = List.copyOf(coordinators);
     this.database = database;
     this.warehouse = warehouse;
+    this.security = security;
+    trafficClients = security.createClients(this.coordinators, database);
     seeds = new SplittableRandom(seed);
     loadGenerator = new LoadGenerator(warehouse);
-    loadSender = new LoadSender(coordinators, database, loadGenerator, this::recordLoad);
+    loadSender =
+        new LoadSender(
+            trafficClients, database, security.createTlsContext(), loadGenerator, this::recordLoad);
     querySender = new QuerySender(database, history);
   }
 
   public void createTables() {
     CoordinatorClient coordinator = coordinators.getFirst();
     Warehouse.formatSetUpStatements(database).forEach(coordinator::executeSql);
+    security.grantPrivileges(coordinator, database, "hubs");
     runConcurrently(
         warehouse.getTables(),
-        table -> coordinator.executeSql(table.formatCreateStatement(database)));
+        table -> {
+          coordinator.executeSql(table.formatCreateStatement(database));
+          security.grantPrivileges(coordinator, database, table.name());
+        });
   }
 
   public void preloadRows(double rowsPerTablet) {
@@ -80,7 +99,12 @@ public final class Driver implements AutoCloseable {
         plan,
         load -> {
           if (!loadSender
-              .sendLoad(load.get(), DriverClock.readNanos(), Optional.empty(), log)
+              .sendLoad(
+                  load.get(),
+                  LoadTransport.KEEP_ALIVE,
+                  DriverClock.readNanos(),
+                  Optional.empty(),
+                  log)
               .completeOnTimeout(false, PRELOAD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
               .join()) {
             throw new ClusterException(
@@ -90,7 +114,7 @@ public final class Driver implements AutoCloseable {
   }
 
   public void openConnections(int connectionCount) {
-    querySender.openConnections(coordinators, connectionCount);
+    querySender.openConnections(trafficClients, connectionCount);
   }
 
   public Traffic startTraffic(TrafficShape shape) {
@@ -136,6 +160,14 @@ public final class Driver implements AutoCloseable {
       loadSender.abandonLoads();
       querySender.abandonQueries();
     }
+  }
+
+  List<CoordinatorClient> getCoordinators() {
+    return coordinators;
+  }
+
+  String getDatabase() {
+    return database;
   }
 
   Warehouse getWarehouse() {

@@ -35,7 +35,8 @@ final class LoadDelivery {
 
   private final Load load;
   private final EventLoop eventLoop;
-  private final List<StreamLoadClient> clients;
+  private final List<LoadClient> clients;
+  private final long retryTimeoutMillis;
   private final RequestLog log;
   private final Listener listener;
   private final BitSet openAttempts = new BitSet();
@@ -54,12 +55,14 @@ final class LoadDelivery {
   LoadDelivery(
       Load load,
       EventLoop eventLoop,
-      List<StreamLoadClient> clients,
+      List<LoadClient> clients,
+      Duration sendDuration,
       RequestLog log,
       Listener listener) {
     this.load = load;
     this.eventLoop = eventLoop;
     this.clients = clients;
+    retryTimeoutMillis = sendDuration.toMillis() + RETRY_TIMEOUT_MILLIS;
     this.log = log;
     this.listener = listener;
   }
@@ -70,7 +73,7 @@ final class LoadDelivery {
     duplicatePlanned = duplicateDelay.isPresent();
     duplicateDelay.ifPresent(
         delay -> eventLoop.schedule(this::sendDuplicate, delay.toNanos(), TimeUnit.NANOSECONDS));
-    scheduleRetry(RETRY_TIMEOUT_MILLIS);
+    scheduleRetry(retryTimeoutMillis);
     sendAttempt();
   }
 
@@ -91,7 +94,7 @@ final class LoadDelivery {
 
   private void sendRetry() {
     retryCount++;
-    scheduleRetry(RETRY_TIMEOUT_MILLIS);
+    scheduleRetry(retryTimeoutMillis);
     sendAttempt();
   }
 

@@ -11,7 +11,7 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
   enum Outcome {
     /** This attempt is visible. */
     SUCCESS,
-    /** Another attempt is visible. */
+    /** The label is visible, by this attempt or another. */
     FINISHED,
     /** Another attempt holds the label and has not finished. */
     RUNNING,
@@ -35,6 +35,9 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
       reply = JSON.readTree(body);
     } catch (IOException e) {
       reply = JSON.missingNode();
+    }
+    if (reply.path("state").asText().equals("VISIBLE")) {
+      return new LoadReply(Outcome.FINISHED); // The reply to the second phase.
     }
     return switch (httpStatus == 200 ? reply.path("Status").asText() : "") {
       case "Success" -> new LoadReply(Outcome.SUCCESS, reply.path("TxnId").asLong(), "");

@@ -1,9 +1,12 @@
 package io.yardmaster.benchmark.driver;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.benchmark.workload.LoadGenerator;
@@ -25,7 +28,7 @@ import java.util.function.Consumer;
 final class LoadSender implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 2;
 
-  private record Lane(EventLoop eventLoop, List<StreamLoadClient> clients) {}
+  private record Lane(EventLoop eventLoop, ListMultimap<LoadTransport, LoadClient> clients) {}
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
@@ -35,48 +38,69 @@ final class LoadSender implements AutoCloseable {
   private final List<Lane> lanes = new ArrayList<>();
   private final Map<LoadDelivery, EventLoop> unsettledDeliveries = new ConcurrentHashMap<>();
   private final AtomicLong loadCount = new AtomicLong();
+  private final List<CoordinatorClient> coordinators;
+  private final List<InsertClient> insertClients;
   private final LoadGenerator generator;
   private final Consumer<LoadRecord> recorder;
 
   LoadSender(
       List<CoordinatorClient> coordinators,
       String database,
+      Optional<SslContext> tls,
       LoadGenerator generator,
       Consumer<LoadRecord> recorder) {
     this.generator = generator;
     this.recorder = recorder;
+    this.coordinators = coordinators;
+    insertClients =
+        coordinators.stream().map(coordinator -> new InsertClient(coordinator, database)).toList();
     for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
-      EventLoop eventLoop = eventLoops.next();
-      lanes.add(
-          new Lane(
-              eventLoop,
-              coordinators.stream()
-                  .map(coordinator -> new StreamLoadClient(eventLoop, coordinator, database))
-                  .toList()));
+      lanes.add(createLane(eventLoops.next(), database, tls));
     }
+  }
+
+  private Lane createLane(EventLoop eventLoop, String database, Optional<SslContext> tls) {
+    ListMultimap<LoadTransport, LoadClient> clients = ArrayListMultimap.create();
+    for (int index = 0; index < coordinators.size(); index++) {
+      StreamLoadClient httpClient =
+          new StreamLoadClient(eventLoop, coordinators.get(index), database, tls);
+      for (LoadTransport transport : LoadTransport.values()) {
+        clients.put(
+            transport,
+            transport == LoadTransport.INSERT
+                ? insertClients.get(index).bindToEventLoop(eventLoop)
+                : (load, callback) -> httpClient.sendLoad(load, transport, callback));
+      }
+    }
+    return new Lane(eventLoop, clients);
   }
 
   /** Returns whether {@code load} became visible before it was abandoned. */
   CompletableFuture<Boolean> sendLoad(
-      Load load, long scheduledNanos, Optional<Duration> duplicateDelay, RequestLog log) {
+      Load load,
+      LoadTransport transport,
+      long scheduledNanos,
+      Optional<Duration> duplicateDelay,
+      RequestLog log) {
     long sequence = loadCount.getAndIncrement();
     Lane lane = lanes.get((int) (sequence % lanes.size()));
-    int clientIndex = (int) (sequence / lanes.size() % lane.clients().size());
+    int clientIndex = (int) (sequence / lanes.size() % coordinators.size());
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     LoadDelivery delivery =
         new LoadDelivery(
             load,
             lane.eventLoop(),
-            lane.clients(),
+            lane.clients().get(transport),
+            transport.getSendDuration(),
             log,
             new LoadDelivery.Listener() {
               @Override
               public void onFinished(long visibleNanos) {
                 RequestLog.Timing timing =
                     new RequestLog.Timing(
-                        scheduledNanos,
+                        scheduledNanos + transport.getSendDuration().toNanos(),
                         visibleNanos,
-                        lane.clients().get(clientIndex).getCoordinator().mysqlAddress());
+                        coordinators.get(clientIndex).mysqlAddress());
                 log.recordTiming(timing);
                 if (timing.succeeded()) {
                   generator.markAcknowledged(load);
@@ -107,6 +131,7 @@ final class LoadSender implements AutoCloseable {
   @Override
   public void close() {
     abandonLoads();
+    insertClients.forEach(InsertClient::close);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

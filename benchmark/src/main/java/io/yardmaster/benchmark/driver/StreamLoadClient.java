@@ -1,6 +1,7 @@
 package io.yardmaster.benchmark.driver;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,17 +12,22 @@ import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.ChannelPool;
 import io.netty.channel.pool.FixedChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.FutureListener;
 import io.yardmaster.benchmark.workload.Load;
@@ -29,6 +35,7 @@ import io.yardmaster.cli.cluster.CoordinatorClient;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +49,7 @@ final class StreamLoadClient {
   private static final int MAX_CONNECTION_COUNT = 1200;
   private static final int MAX_REPLY_BYTES = 1 << 20;
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
+  private static final int SLOW_BODY_PIECE_COUNT = 10;
   private static final AttributeKey<@Nullable Consumer<LoadReply>> CALLBACK =
       AttributeKey.valueOf("callback");
 
@@ -50,7 +58,11 @@ final class StreamLoadClient {
   private final String authorization;
   private final ChannelPool pool;
 
-  StreamLoadClient(EventLoop eventLoop, CoordinatorClient coordinator, String database) {
+  StreamLoadClient(
+      EventLoop eventLoop,
+      CoordinatorClient coordinator,
+      String database,
+      Optional<SslContext> tls) {
     this.coordinator = coordinator;
     this.database = database;
     this.authorization = coordinator.formatAuthorizationHeader();
@@ -66,6 +78,13 @@ final class StreamLoadClient {
             new AbstractChannelPoolHandler() {
               @Override
               public void channelCreated(Channel channel) {
+                tls.ifPresent(
+                    context ->
+                        channel
+                            .pipeline()
+                            .addLast(
+                                context.newHandler(
+                                    channel.alloc(), address.getHost(), address.getPort())));
                 channel
                     .pipeline()
                     .addLast(
@@ -77,12 +96,45 @@ final class StreamLoadClient {
             MAX_CONNECTION_COUNT);
   }
 
-  CoordinatorClient getCoordinator() {
-    return coordinator;
+  /** Like {@link LoadClient#sendLoad}. */
+  void sendLoad(Load load, LoadTransport transport, Consumer<LoadReply> callback) {
+    HttpRequest request = createRequest(load.table().name() + "/_stream_load", load.label());
+    HttpHeaders headers = request.headers();
+    load.format().getHeaders().forEach(headers::add);
+    switch (transport) {
+      case NAMED_COLUMNS -> headers.add("columns", load.table().formatColumnNames());
+      case CONNECTION_PER_LOAD -> HttpUtil.setKeepAlive(request, false);
+      case TWO_PHASE -> headers.add("two_phase_commit", "true");
+      case KEEP_ALIVE, SLOW_BODY, INSERT -> {}
+    }
+    sendRequest(
+        channel -> writeRequest(channel, request, load.body(), transport.getSendDuration()),
+        transport == LoadTransport.TWO_PHASE
+            ? reply -> sendSecondPhase(load.label(), reply, callback)
+            : callback);
   }
 
-  /** Must be called on the event loop, which also runs {@code callback}, exactly once. */
-  void sendLoad(Load load, Consumer<LoadReply> callback) {
+  /** Also commits what another attempt has pre-committed, since its reply may have been lost. */
+  private void sendSecondPhase(String label, LoadReply firstReply, Consumer<LoadReply> callback) {
+    boolean precommitted = firstReply.outcome() == LoadReply.Outcome.SUCCESS;
+    if (!precommitted && firstReply.outcome() != LoadReply.Outcome.RUNNING) {
+      callback.accept(firstReply);
+      return;
+    }
+    HttpRequest request = createRequest("_stream_load_2pc", label);
+    request.headers().add("txn_operation", "commit");
+    sendRequest(
+        channel -> writeRequest(channel, request, new byte[0], Duration.ZERO),
+        reply ->
+            callback.accept(
+                switch (reply.outcome()) {
+                  case FINISHED -> precommitted ? firstReply : reply;
+                  case NOT_SENT -> new LoadReply(LoadReply.Outcome.UNANSWERED);
+                  default -> reply;
+                }));
+  }
+
+  private void sendRequest(Consumer<Channel> requestWriter, Consumer<LoadReply> callback) {
     pool.acquire()
         .addListener(
             (FutureListener<Channel>)
@@ -107,27 +159,50 @@ final class StreamLoadClient {
                             pool.release(channel);
                             callback.accept(reply);
                           });
-                  channel.writeAndFlush(createRequest(load));
+                  requestWriter.accept(channel);
                 });
   }
 
   /** Sends {@code Expect} as connectors do, but does not wait for the interim response. */
-  private FullHttpRequest createRequest(Load load) {
-    FullHttpRequest request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.PUT,
-            "/api/" + database + "/" + load.table().name() + "/_stream_load",
-            Unpooled.wrappedBuffer(load.body()));
+  private HttpRequest createRequest(String endpoint, String label) {
+    HttpRequest request =
+        new DefaultHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.PUT, "/api/" + database + "/" + endpoint);
     request
         .headers()
         .add(HttpHeaderNames.HOST, coordinator.httpAddress())
         .add(HttpHeaderNames.AUTHORIZATION, authorization)
         .add(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, load.body().length)
-        .add("label", load.label());
-    load.format().getHeaders().forEach(request.headers()::add);
+        .add("label", label);
     return request;
+  }
+
+  private static void writeRequest(
+      Channel channel, HttpRequest request, byte[] body, Duration sendDuration) {
+    if (sendDuration.isZero()) {
+      HttpUtil.setContentLength(request, body.length);
+      channel.write(request);
+      channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));
+      return;
+    }
+    HttpUtil.setTransferEncodingChunked(request, true);
+    channel.writeAndFlush(request);
+    ByteBuf unsentBytes = Unpooled.wrappedBuffer(body);
+    for (int piece = 1; piece <= SLOW_BODY_PIECE_COUNT; piece++) {
+      ByteBuf bytes =
+          unsentBytes.readRetainedSlice(
+              unsentBytes.readableBytes() / (SLOW_BODY_PIECE_COUNT - piece + 1));
+      HttpContent content =
+          piece == SLOW_BODY_PIECE_COUNT
+              ? new DefaultLastHttpContent(bytes)
+              : new DefaultHttpContent(bytes);
+      channel
+          .eventLoop()
+          .schedule(
+              () -> channel.writeAndFlush(content),
+              sendDuration.toNanos() * piece / SLOW_BODY_PIECE_COUNT,
+              TimeUnit.NANOSECONDS);
+    }
   }
 
   private static void failRequest(Channel channel) {

@@ -37,6 +37,7 @@ public final class Traffic {
   private final SplittableRandom seeds;
   private final RequestLog loads = new RequestLog();
   private final RequestLog queries = new RequestLog();
+  private final RequestLog backgroundRequests = new RequestLog();
   private final Histogram lagMicros = new ConcurrentHistogram(2);
   private final List<CompletableFuture<Void>> generators = new ArrayList<>();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -54,11 +55,10 @@ public final class Traffic {
   void start() {
     if (shape.loadsPerMinute() > 0) {
       RandomGenerator random = seeds.split();
-      // Half of the loads arrive alone and half in jobs, so 40 loads make 21 arrivals.
-      double arrivalsPerSecond =
-          shape.loadsPerMinute() / 60 * (JOB_WRITER_COUNT + 1) / (2 * JOB_WRITER_COUNT);
       startArrivals(
-          "load-generator", () -> arrivalsPerSecond * loadRateFactor, () -> prepareLoads(random));
+          "load-generator",
+          () -> getLoadArrivalsPerSecond() * loadRateFactor,
+          () -> prepareLoads(random));
     }
     if (shape.queriesPerSecond() > 0) {
       QueryGenerator generator = createQueryGenerator(shape.queriesPerSecond());
@@ -86,6 +86,31 @@ public final class Traffic {
                 .limit(queryCount)
                 .toList())
         .accept(DriverClock.readNanos());
+  }
+
+  /** Sends in one instant the loads that senders would have kept during {@code outage}. */
+  public void sendLoadBurst(Duration outage) {
+    RandomGenerator random = seeds.split();
+    List<LongConsumer> arrivals =
+        Stream.generate(() -> prepareLoads(random))
+            .limit((long) (getLoadArrivalsPerSecond() * outage.toSeconds()))
+            .toList();
+    long scheduledNanos = DriverClock.readNanos();
+    arrivals.forEach(arrival -> arrival.accept(scheduledNanos));
+  }
+
+  /** Repeats {@code job} until the traffic stops. */
+  public void startBackgroundJob(BackgroundJob job) {
+    BackgroundClient client =
+        new BackgroundClient(driver, seeds.split(), stopSignal, backgroundRequests);
+    generators.add(
+        CompletableFuture.runAsync(
+            () -> client.runJob(job),
+            task -> Thread.ofPlatform().name("background-job").daemon().start(task)));
+  }
+
+  public RequestLog getBackgroundRequests() {
+    return backgroundRequests;
   }
 
   public RequestLog getLoads() {
@@ -142,6 +167,11 @@ public final class Traffic {
             task -> Thread.ofPlatform().name(threadName).daemon().start(task)));
   }
 
+  /** Half of the loads arrive alone and half in jobs, so 40 loads make 21 arrivals. */
+  private double getLoadArrivalsPerSecond() {
+    return shape.loadsPerMinute() / 60 * (JOB_WRITER_COUNT + 1) / (2 * JOB_WRITER_COUNT);
+  }
+
   private LongConsumer prepareLoads(RandomGenerator random) {
     Table table = driver.getWarehouse().drawTable(random);
     List<Load> arrival =
@@ -152,7 +182,8 @@ public final class Traffic {
                         .generateLoad(
                             random,
                             table,
-                            LoadGenerator.drawRowCount(random, shape.loadsPerMinute())))
+                            LoadGenerator.drawRowCount(random, shape.loadsPerMinute()),
+                            shape.loadTransport() == LoadTransport.INSERT))
             .limit(random.nextInt(JOB_WRITER_COUNT + 1) == 0 ? JOB_WRITER_COUNT : 1)
             .toList();
     return scheduledNanos ->
@@ -186,7 +217,7 @@ public final class Traffic {
     sentLoadCount.incrementAndGet();
     return driver
         .getLoadSender()
-        .sendLoad(load, scheduledNanos, duplicateDelay, loads)
+        .sendLoad(load, shape.loadTransport(), scheduledNanos, duplicateDelay, loads)
         .thenAccept(
             visible -> {
               if (visible && shape.readBack()) {

@@ -16,13 +16,30 @@ public record TrafficShape(
     int closedLoopClientCount,
     double queriesPerSecond,
     QueryMix queryMix,
-    boolean readBack) {
+    boolean readBack,
+    LoadTransport loadTransport) {
+  public TrafficShape(
+      double loadsPerMinute,
+      int closedLoopClientCount,
+      double queriesPerSecond,
+      QueryMix queryMix,
+      boolean readBack) {
+    this(
+        loadsPerMinute,
+        closedLoopClientCount,
+        queriesPerSecond,
+        queryMix,
+        readBack,
+        LoadTransport.KEEP_ALIVE);
+  }
+
   public TrafficShape scaleRates(double factor) {
     return new TrafficShape(
         factor * loadsPerMinute,
         (int) (factor * closedLoopClientCount),
         factor * queriesPerSecond,
         queryMix,
-        readBack);
+        readBack,
+        loadTransport);
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 
 /** The values that stand for the small integers of a {@link Row} in loads and queries. */
 final class Freight {
+  static final int DAY_COUNT = 8192;
   static final int HUB_COUNT = 100;
   static final int CUSTOMER_COUNT = 2000;
   static final Zipf HUBS = new Zipf(HUB_COUNT, 1.0);
@@ -26,7 +27,7 @@ final class Freight {
   private static final LocalDate TODAY = LocalDate.of(2026, 12, 31);
 
   private static final List<String> DATES =
-      IntStream.range(0, 8192).mapToObj(age -> TODAY.minusDays(age).toString()).toList();
+      IntStream.range(0, DAY_COUNT).mapToObj(age -> TODAY.minusDays(age).toString()).toList();
 
   private Freight() {}
 

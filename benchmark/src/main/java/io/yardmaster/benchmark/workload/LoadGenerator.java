@@ -64,17 +64,24 @@ public final class LoadGenerator {
   }
 
   public Load generateLoad(RandomGenerator random, Table table, int rowCount) {
+    return generateLoad(random, table, rowCount, /* sql= */ false);
+  }
+
+  /** With {@code sql} the body is for INSERT; otherwise it is CSV or JSON. */
+  public Load generateLoad(RandomGenerator random, Table table, int rowCount, boolean sql) {
     List<Integer> ages =
         table.keyModel() == KeyModel.UNIQUE
             ? drawUpdatedAges(random, table)
             : List.of(drawEventAge(random) % table.partitionCount());
+    BodyFormat format = random.nextBoolean() ? BodyFormat.CSV : BodyFormat.JSON;
     return createLoad(
-        random,
-        table,
-        ages,
-        rowCount,
-        table.keyModel().updateShare,
-        random.nextBoolean() ? BodyFormat.CSV : BodyFormat.JSON);
+        random, table, ages, rowCount, table.keyModel().updateShare, sql ? BodyFormat.SQL : format);
+  }
+
+  /** Returns a CSV load of new rows for every partition of {@code table}. */
+  public Load generateBackfill(RandomGenerator random, Table table, int rowsPerPartition) {
+    List<Integer> ages = IntStream.range(0, table.partitionCount()).boxed().toList();
+    return createLoad(random, table, ages, ages.size() * rowsPerPartition, 0, BodyFormat.CSV);
   }
 
   /** Lets later loads update the rows of {@code load}. */
@@ -101,7 +108,8 @@ public final class LoadGenerator {
     StringBuilder body = new StringBuilder();
     for (int index = 0; index < rowCount; index++) {
       PartitionContents partition = getPartition(table, ages.get(index % ages.size()));
-      format.appendRow(body, partition.generateRow(random, updateShare, changes));
+      format.appendRow(
+          body, partition.generateRow(random, updateShare, changes), table.extraColumns());
     }
     return new Load(
         table,

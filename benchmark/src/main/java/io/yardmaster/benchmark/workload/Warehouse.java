@@ -37,16 +37,8 @@ public final class Warehouse {
    * and up by adding partitions. The small tables absorb the rounding.
    */
   public static Warehouse createScaled(int tabletCount, BucketCounts buckets) {
-    List<SizeClass> classes =
-        List.of(
-            new SizeClass(10, 180, buckets.large()),
-            new SizeClass(40, 90, buckets.medium()),
-            new SizeClass(250, 36, buckets.small()));
-    double scale =
-        (double) tabletCount
-            / classes.stream()
-                .mapToInt(size -> size.tableCount() * size.partitionCount() * size.bucketCount())
-                .sum();
+    List<SizeClass> classes = listCustomerClasses(buckets);
+    double scale = (double) tabletCount / countTablets(classes);
     double tableScale = Math.clamp(scale, MIN_TABLE_SCALE, 1);
     List<SizeClass> sizes = new ArrayList<>();
     int remainingTablets = tabletCount;
@@ -63,6 +55,52 @@ public final class Warehouse {
       remainingTablets -= tableCount * tabletsPerTable;
     }
     return new Warehouse(assignKeyModels(sizes));
+  }
+
+  /**
+   * Returns {@code tableCount} tables in the customer's proportions of sizes, with as many
+   * partitions as make about {@code tabletCount} tablets.
+   */
+  public static Warehouse createWithTableCount(
+      int tableCount, int tabletCount, BucketCounts buckets) {
+    List<SizeClass> customerSizes =
+        listCustomerClasses(buckets).stream()
+            .flatMap(
+                size ->
+                    Collections.nCopies(
+                        size.tableCount(),
+                        new SizeClass(1, size.partitionCount(), size.bucketCount()))
+                        .stream())
+            .toList();
+    List<SizeClass> sizes =
+        IntStream.range(0, tableCount)
+            .mapToObj(rank -> customerSizes.get(rank * customerSizes.size() / tableCount))
+            .toList();
+    double scale = (double) tabletCount / countTablets(sizes);
+    return new Warehouse(
+        assignKeyModels(
+            sizes.stream()
+                .map(
+                    size ->
+                        new SizeClass(
+                            1,
+                            Math.min(
+                                Freight.DAY_COUNT, roundToPositive(size.partitionCount() * scale)),
+                            size.bucketCount()))
+                .toList()));
+  }
+
+  private static List<SizeClass> listCustomerClasses(BucketCounts buckets) {
+    return List.of(
+        new SizeClass(10, 180, buckets.large()),
+        new SizeClass(40, 90, buckets.medium()),
+        new SizeClass(250, 36, buckets.small()));
+  }
+
+  private static int countTablets(List<SizeClass> sizes) {
+    return sizes.stream()
+        .mapToInt(size -> size.tableCount() * size.partitionCount() * size.bucketCount())
+        .sum();
   }
 
   /** Gives each table, hottest first, the model that is furthest below its share of the loads. */
@@ -88,6 +126,10 @@ public final class Warehouse {
 
   private static int roundToPositive(double value) {
     return (int) Math.max(1, Math.round(value));
+  }
+
+  public Warehouse withExtraColumns(int count) {
+    return new Warehouse(tables.stream().map(table -> table.withExtraColumns(count)).toList());
   }
 
   public List<Table> getTables() {

@@ -1,0 +1,58 @@
+package io.yardmaster.benchmark.driver;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.yardmaster.benchmark.workload.Load;
+import io.yardmaster.benchmark.workload.Table;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.random.RandomGenerator;
+
+/** Repeats a {@link BackgroundJob} on the calling thread, and times each request in {@code log}. */
+record BackgroundClient(
+    Driver driver, RandomGenerator random, CountDownLatch stopSignal, RequestLog log) {
+  private static final int BACKFILL_ROWS_PER_PARTITION = 20;
+
+  /** Returns after {@code stopSignal}. Throws if a statement or a bulk load fails. */
+  void runJob(BackgroundJob job) {
+    switch (job) {
+      case BACKFILL -> repeatRequest(job, this::sendBackfill);
+      case BULK_LOAD -> {
+        BulkLoader loader = new BulkLoader(driver.getCoordinators(), driver.getDatabase(), random);
+        repeatRequest(job, () -> timeRequest(loader::sendLoad));
+        loader.verifyTable();
+      }
+      case DDL -> repeatRequest(job, this::changeSchema);
+    }
+  }
+
+  private void repeatRequest(BackgroundJob job, Runnable request) {
+    do {
+      request.run();
+    } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, job.getPause()));
+  }
+
+  private void sendBackfill() {
+    Table table = driver.getWarehouse().drawTable(random);
+    Load load =
+        driver.getLoadGenerator().generateBackfill(random, table, BACKFILL_ROWS_PER_PARTITION);
+    driver
+        .getLoadSender()
+        .sendLoad(load, LoadTransport.KEEP_ALIVE, DriverClock.readNanos(), Optional.empty(), log);
+  }
+
+  private void changeSchema() {
+    List<CoordinatorClient> coordinators = driver.getCoordinators();
+    for (String sql :
+        driver.getWarehouse().drawTable(random).formatSchemaChanges(driver.getDatabase())) {
+      timeRequest(() -> coordinators.get(random.nextInt(coordinators.size())).executeSql(sql));
+    }
+  }
+
+  private void timeRequest(Runnable request) {
+    long startNanos = DriverClock.readNanos();
+    request.run();
+    log.recordTiming(new RequestLog.Timing(startNanos, DriverClock.readNanos(), ""));
+  }
+}

@@ -1,0 +1,24 @@
+package io.yardmaster.benchmark.driver;
+
+import java.time.Duration;
+
+/** Work that one client repeats beside the measured traffic. */
+public enum BackgroundJob {
+  /** A load into every partition of a table, which is drawn like those of the traffic. */
+  BACKFILL(Duration.ofSeconds(5)),
+  /** Loads of about 40 MB into a table of their own. */
+  BULK_LOAD(Duration.ZERO),
+  /** Changes the columns and partitions of loaded tables, and creates and drops others. */
+  DDL(Duration.ofSeconds(1));
+
+  private final Duration pause;
+
+  BackgroundJob(Duration pause) {
+    this.pause = pause;
+  }
+
+  /** Returns the time between repetitions. */
+  Duration getPause() {
+    return pause;
+  }
+}

@@ -1,0 +1,23 @@
+package io.yardmaster.benchmark.driver;
+
+import java.time.Duration;
+
+/** How a load reaches a coordinator. */
+public enum LoadTransport {
+  /** Stream Load on a keep-alive connection. */
+  KEEP_ALIVE,
+  /** The same with the header {@code columns}, which CSV needs while columns are added. */
+  NAMED_COLUMNS,
+  CONNECTION_PER_LOAD,
+  /** A chunked body that arrives in pieces over {@link #getSendDuration}. */
+  SLOW_BODY,
+  /** A pre-commit, and its commit at once. */
+  TWO_PHASE,
+  /** {@code INSERT ... WITH LABEL} through Connector/J. */
+  INSERT;
+
+  /** Returns the time that the sender itself takes, which counts for neither latency nor retry. */
+  Duration getSendDuration() {
+    return this == SLOW_BODY ? Duration.ofSeconds(10) : Duration.ZERO;
+  }
+}
