@@ -48,6 +48,9 @@ public interface MetadataJournal<R> {
   /** Removes a voter or an observer. Leader only; the leader refuses to remove itself. */
   CompletableFuture<Void> removeMember(String address);
 
+  /** Fails as {@link #removeMember} would at this moment, and changes nothing. Leader only. */
+  CompletableFuture<Void> checkRemoval(String address);
+
   /** Describes this member for the health endpoint. */
   JournalStatus getStatus();
 }

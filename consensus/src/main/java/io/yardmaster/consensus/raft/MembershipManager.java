@@ -83,11 +83,16 @@ final class MembershipManager implements AutoCloseable {
   CompletableFuture<Void> removeMember(String address) {
     return submitOperation(
         () -> {
-          if (findRole(address).isEmpty()) {
-            throw new YardmasterException(
-                ErrorCode.OBJECT_NOT_FOUND, "No coordinator has address=" + address);
-          }
+          checkMember(address);
           removePeer(address);
+        });
+  }
+
+  CompletableFuture<Void> checkRemoval(String address) {
+    return submitOperation(
+        () -> {
+          checkMember(address);
+          getPeerSets().findPeer(address, MemberRole.VOTER).ifPresent(this::checkVoterRemovable);
         });
   }
 
@@ -228,6 +233,19 @@ final class MembershipManager implements AutoCloseable {
   }
 
   private void removeVoter(PeerId voter) {
+    checkVoterRemovable(voter);
+    logger.info("Removing voter {}", voter);
+    changeConfiguration(done -> node.removePeer(voter, done));
+  }
+
+  private void checkMember(String address) {
+    if (findRole(address).isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.OBJECT_NOT_FOUND, "No coordinator has address=" + address);
+    }
+  }
+
+  private void checkVoterRemovable(PeerId voter) {
     if (voter.equals(node.getServerId())) {
       // The library's ReadIndex would go on counting the removed leader.
       throw new YardmasterException(
@@ -244,8 +262,6 @@ final class MembershipManager implements AutoCloseable {
           "Cannot remove %s: only %d of the remaining %d voters are live"
               .formatted(PeerSets.getAddress(voter), liveCount, remainingCount));
     }
-    logger.info("Removing voter {}", voter);
-    changeConfiguration(done -> node.removePeer(voter, done));
   }
 
   /** Returns once the change is committed and in this member's durable log. */

@@ -204,6 +204,11 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> checkRemoval(String address) {
+    return callRunningJournal(journal -> journal.getMembershipManager().checkRemoval(address));
+  }
+
+  @Override
   public JournalStatus getStatus() {
     Throwable error = fatalError.get();
     if (error != null) {
@@ -273,6 +278,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
           .server()
           .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(disk.state()));
       voterRecovery.prepareStart();
+      context.directory().createStorageDirectories();
       RunningJournal journal;
       synchronized (startLock) {
         if (closed) {

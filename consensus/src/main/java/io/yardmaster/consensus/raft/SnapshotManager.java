@@ -13,7 +13,7 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
-import io.yardmaster.consensus.storage.SnapshotFiles;
+import io.yardmaster.consensus.storage.SnapshotDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -109,10 +109,10 @@ final class SnapshotManager {
 
   private Status writeSnapshot(JournalStateMachine.Snapshot snapshot, SnapshotWriter writer) {
     try {
-      SnapshotFiles files = new SnapshotFiles(Path.of(writer.getPath()));
+      SnapshotDirectory files = new SnapshotDirectory(Path.of(writer.getPath()));
       snapshot.writeTo(files.createStateDirectory());
       files
-          .sealFiles(writer.getCurrentMeta(), getFiles(state.getSnapshotIndex()))
+          .sealFiles(writer.getCurrentMeta(), getDirectory(state.getSnapshotIndex()))
           .forEach(writer::addFile);
       savedMeta = writer.getCurrentMeta();
       return Status.OK();
@@ -139,13 +139,15 @@ final class SnapshotManager {
 
   /** Loads the snapshot on the disk at start, or later one that was copied from the leader. */
   void loadSnapshot(SnapshotReader reader) throws IOException {
-    SnapshotFiles files = new SnapshotFiles(Path.of(reader.getPath()));
+    SnapshotDirectory files = new SnapshotDirectory(Path.of(reader.getPath()));
     if (member.node().getNodeState() == State.STATE_UNINITIALIZED) {
       stateMachine.loadSnapshot(files.createStateDirectory()); // DiskInspection has verified it.
       return;
     }
     // The library does not close the reader of a copied snapshot, and so would never delete it.
     try (reader) {
+      // Its copier fsyncs no subdirectory, and ignores a failed fsync of a file.
+      files.syncFiles();
       state.addSnapshot(files.verifyFiles());
       stateMachine.loadSnapshot(files.createStateDirectory());
       appliedBytes.set(0);
@@ -155,7 +157,7 @@ final class SnapshotManager {
   /** Reads the whole snapshot. If it is damaged, throws and has it replaced with a new one. */
   void verifySnapshot(long index) {
     try {
-      getFiles(index).verifyFiles();
+      getDirectory(index).verifyFiles();
     } catch (IOException e) {
       logger.error("Replacing the snapshot at index={}: {}", index, e.getMessage());
       damagedSnapshotIndex = index;
@@ -164,7 +166,7 @@ final class SnapshotManager {
     }
   }
 
-  private SnapshotFiles getFiles(long index) {
-    return new SnapshotFiles(directory.snapshotDirectory(index));
+  private SnapshotDirectory getDirectory(long index) {
+    return new SnapshotDirectory(directory.snapshotDirectory(index));
   }
 }

@@ -117,7 +117,8 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
     }
     return latestIndex == 0
         ? Optional.empty()
-        : Optional.of(new SnapshotFiles(directory.snapshotDirectory(latestIndex)).verifyFiles());
+        : Optional.of(
+            new SnapshotDirectory(directory.snapshotDirectory(latestIndex)).verifyFiles());
   }
 
   /**

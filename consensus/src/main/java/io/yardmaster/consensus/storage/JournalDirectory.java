@@ -58,6 +58,16 @@ public record JournalDirectory(Path root) {
     return channel;
   }
 
+  /**
+   * Creates the Raft library's directories durably, which the library does not. Also makes durable
+   * the last rename of a process that was killed before its fsync.
+   */
+  public void createStorageDirectories() throws IOException {
+    Files.createDirectories(logDirectory());
+    Utils.fsync(Files.createDirectories(snapshotsDirectory()).toFile());
+    Utils.fsync(root.toFile());
+  }
+
   /** Moves {@code paths} to a new directory, which it returns. They are kept for the operator. */
   public Path quarantinePaths(List<Path> paths) throws IOException {
     Path target = Files.createTempDirectory(root, "damaged-");

@@ -1,13 +1,17 @@
 package io.yardmaster.consensus.storage;
 
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import io.yardmaster.consensus.proto.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.rocksdb.RocksDBException;
 
 /** The library's RocksDB log, reporting to {@link DurableState}. An exception stops the member. */
 final class TrackedLogStorage extends RocksDBLogStorage {
@@ -23,11 +27,38 @@ final class TrackedLogStorage extends RocksDBLogStorage {
             .setKeepLogFileNum(KEPT_INFO_LOG_COUNT));
   }
 
+  private final Path directory;
   private final DurableState state;
 
   TrackedLogStorage(String path, RaftOptions options, DurableState state) {
     super(path, options);
+    directory = Path.of(path);
     this.state = state;
+  }
+
+  /**
+   * Completes an interrupted {@link #truncateSuffix}. The library deletes the entries in one write
+   * and its copies of their configurations in another, and would obey a copy that is left.
+   */
+  @Override
+  public boolean init(LogStorageOptions options) {
+    if (!super.init(options)) {
+      return false;
+    }
+    ConfigurationManager configurations = options.getConfigurationManager();
+    long configurationIndex = configurations.getLastConfiguration().getId().getIndex();
+    long lastIndex = getLastLogIndex();
+    if (configurationIndex <= lastIndex) {
+      return true;
+    }
+    shutdown();
+    try {
+      LogDatabase.deleteConfigurations(directory, lastIndex + 1, configurationIndex + 1);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(new IOException("Cannot truncate the log in " + directory, e));
+    }
+    configurations.truncateSuffix(0);
+    return super.init(options);
   }
 
   @Override

@@ -149,6 +149,10 @@ class MembershipTest extends JournalFixture {
         .hasMessageContaining("transfer leadership first");
     assertThatThrownBy(journal.removeMember(followers.getLast().address)::join)
         .hasMessageContaining("only 1 of the remaining 2");
+    assertThatThrownBy(journal.checkRemoval(followers.getLast().address)::join)
+        .hasMessageContaining("only 1 of the remaining 2");
+    journal.checkRemoval(followers.getFirst().address).join();
+    assertThat(journal.getMembership().voters()).hasSize(3);
     assertThatThrownBy(followers.getLast().getJournal().removeMember(leader.address)::join)
         .hasMessageContaining("is not the master");
   }

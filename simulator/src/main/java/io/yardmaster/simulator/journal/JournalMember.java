@@ -133,6 +133,11 @@ public final class JournalMember implements MetadataJournal<AppliedEntry> {
   }
 
   @Override
+  public CompletableFuture<Void> checkRemoval(String memberAddress) {
+    return removeMember(memberAddress);
+  }
+
+  @Override
   public JournalStatus getStatus() {
     JournalStatus.State state =
         getLeader()

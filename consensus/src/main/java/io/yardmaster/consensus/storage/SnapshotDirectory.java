@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * One snapshot directory: the state machine's files, a manifest with their checksums, and the Raft
  * library's file table. The library neither checksums nor fsyncs a state machine's files.
  */
-public record SnapshotFiles(Path directory) {
+public record SnapshotDirectory(Path directory) {
   private static final String MANIFEST_NAME = "manifest";
 
   /** Returns the directory of the state machine's files, and creates it if there are none. */
@@ -40,13 +40,12 @@ public record SnapshotFiles(Path directory) {
    * <p>A hard link to a file of {@code previous} keeps its checksum. That saves reading most of the
    * label index, and does not certify a file that has been damaged since.
    */
-  public Set<String> sealFiles(SnapshotMeta meta, SnapshotFiles previous) throws IOException {
+  public Set<String> sealFiles(SnapshotMeta meta, SnapshotDirectory previous) throws IOException {
     Map<String, Integer> previousChecksums = previous.readChecksumsIfIntact();
     SnapshotManifest.Builder builder =
         SnapshotManifest.newBuilder().setSnapshotMeta(meta.toByteString());
     try (Stream<Path> paths = Files.walk(createStateDirectory())) {
       for (Path path : paths.toList()) {
-        Utils.fsync(path.toFile());
         if (Files.isRegularFile(path)) {
           String name = directory.relativize(path).toString();
           Integer previousChecksum = previousChecksums.get(name);
@@ -58,9 +57,19 @@ public record SnapshotFiles(Path directory) {
         }
       }
     }
+    syncFiles();
     SnapshotManifest manifest = builder.build();
     ChecksummedFiles.writeMessage(directory.resolve(MANIFEST_NAME), manifest);
     return listFileNames(manifest);
+  }
+
+  /** Makes every file and subdirectory durable. */
+  public void syncFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Utils.fsync(path.toFile());
+      }
+    }
   }
 
   /** Reads every file, and throws {@link DamagedFileException} if one is not as it was written. */
