@@ -6,6 +6,7 @@ import io.yardmaster.benchmark.driver.Traffic;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.report.CacheCounters;
+import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.NodeMonitor;
 import io.yardmaster.benchmark.report.Report;
 import io.yardmaster.benchmark.report.RequestSummary;
@@ -140,6 +141,7 @@ final class Benchmark implements AutoCloseable {
     System.out.println(report.formatJson());
     if (outputFile.isPresent()) {
       report.putSection("timeline", timeline.seconds());
+      report.putSection("coordinator_timeline", timeline.coordinatorSamples());
       Files.writeString(
           outputFile.get(),
           report.formatJson() + "\n",
@@ -153,6 +155,7 @@ final class Benchmark implements AutoCloseable {
     CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
     Map<String, ResourceMeter> meters = startResourceMeters();
     try (NodeMonitor monitor = new NodeMonitor(nodes);
+        CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(deployment.coordinators());
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       Traffic traffic = driver.startTraffic(shape);
       timer.scheduleAtFixedRate(
@@ -167,7 +170,7 @@ final class Benchmark implements AutoCloseable {
           new TreeMap<>(Maps.transformValues(meters, ResourceMeter::measureUsage));
       TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
       printErrors(result);
-      report.putTraffic(result, samples, script.getFailedCoordinators());
+      report.putTraffic(result, samples, script.getFailedCoordinators(coordinatorMonitor));
       if (traffic.getBackgroundRequests().getFinishedCount() > 0) {
         report.putSection(
             "background", RequestSummary.summarizeLog(traffic.getBackgroundRequests(), result));
@@ -176,7 +179,8 @@ final class Benchmark implements AutoCloseable {
           "cache_hit_rate",
           CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
       report.putSection("resources", usage);
-      return Timeline.of(result, samples);
+      report.putFootprints(coordinatorMonitor.getSamples());
+      return Timeline.of(result, samples, coordinatorMonitor.getSamples());
     }
   }
 

@@ -30,6 +30,7 @@ enum Scenario {
   CONNECTION_PER_LOAD,
   TWO_PHASE,
   INSERT,
+  EXTERNAL_FAULTS,
   RANDOM_FAULTS;
 
   Map<String, String> getNodeSettings() {

@@ -2,6 +2,7 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.Traffic;
+import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Report;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
@@ -37,6 +38,7 @@ final class ScenarioScript {
     this.scenario = scenario;
     this.options = options;
     this.deployment = deployment;
+    faultsInjected = scenario == Scenario.EXTERNAL_FAULTS;
   }
 
   /** Returns when the run is over. A scenario's event lasts for the middle third of the run. */
@@ -54,9 +56,11 @@ final class ScenarioScript {
     Polling.sleep(duration.dividedBy(3));
   }
 
-  /** Returns the MySQL addresses of the coordinators that the scenario killed or paused. */
-  Set<String> getFailedCoordinators() {
-    return failedCoordinators;
+  /** Returns the MySQL addresses of the coordinators that were killed or paused. */
+  Set<String> getFailedCoordinators(CoordinatorMonitor monitor) {
+    return scenario == Scenario.EXTERNAL_FAULTS
+        ? monitor.getFailedCoordinators()
+        : failedCoordinators;
   }
 
   /** After the traffic has ended, checks on the nodes that faults left no trace. */
@@ -64,7 +68,7 @@ final class ScenarioScript {
     List<Violation> violations = new ArrayList<>();
     if (faultsInjected && auditsReplicas) {
       Progress.print("Waiting for repair, and comparing all replicas");
-      ReplicaAudit audit = new ReplicaAudit(getLocal().cluster().getNodes());
+      ReplicaAudit audit = new ReplicaAudit(deployment.nodes());
       audit.verifyRepair(REPAIR_TIMEOUT).ifPresent(violations::add);
       if (scenario == Scenario.RANDOM_FAULTS) {
         audit.verifyCleanup(REPAIR_TIMEOUT).ifPresent(violations::add);

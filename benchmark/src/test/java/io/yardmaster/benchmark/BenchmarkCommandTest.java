@@ -8,6 +8,7 @@ import io.yardmaster.cli.Main;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,7 @@ class BenchmarkCommandTest {
               .execute(
                   "benchmark",
                   "--profile=ci",
+                  "--scenario=external-faults",
                   "--tablets=300",
                   "--seconds=3",
                   "--warm-up-seconds=0",
@@ -36,6 +38,12 @@ class BenchmarkCommandTest {
     assertThat(report.at("/loads/count").asInt()).isPositive();
     assertThat(report.at("/loads/failed").asInt(-1)).isZero();
     assertThat(report.at("/queries/failed").asInt(-1)).isZero();
+    for (String series :
+        List.of("heap_mib", "resident_mib", "threads", "open_files", "journal_log_mib")) {
+      assertThat(report.path("coordinator_timeline").findValue(series).asDouble())
+          .as(series)
+          .isPositive();
+    }
     assertThat(report.path("answers_verified").asInt())
         .isGreaterThan(report.at("/queries/count").asInt());
   }

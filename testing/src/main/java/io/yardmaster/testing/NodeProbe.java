@@ -21,22 +21,27 @@ import java.net.Socket;
 
 /** Observes a storage node through the calls that change nothing. Thread-safe. */
 public final class NodeProbe implements AutoCloseable {
-
   private static final int TIMEOUT_MILLIS = 3000;
 
+  private final String name;
   private final HostAndPort address;
   private final String token;
   private Socket socket = new Socket();
   private NodeInfo identity = NodeInfo.getDefaultInstance();
 
-  public NodeProbe(String address, String token) {
+  private NodeProbe(String name, String address, String token) {
+    this.name = name;
     this.address = HostAndPort.fromString(address);
     this.token = token;
   }
 
+  public NodeProbe(String address, String token) {
+    this(address, address, token);
+  }
+
   /** Bypasses the {@link FaultyNetwork}. */
   public NodeProbe(Member node) {
-    this(node.listenAddress(), "");
+    this(node.name(), node.listenAddress(), "");
   }
 
   /**
@@ -100,6 +105,11 @@ public final class NodeProbe implements AutoCloseable {
     Frames.writeFrame(output, Frame.newBuilder().setCallId(1).setRequest(request).build());
     output.flush();
     return Frames.readFrame(socket.getInputStream(), Frames.MAX_REPORT_FRAME_BYTES).getReply();
+  }
+
+  @Override
+  public String toString() {
+    return name;
   }
 
   /** Closes the connection; the next call opens another. */

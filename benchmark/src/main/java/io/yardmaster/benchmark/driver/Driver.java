@@ -33,8 +33,12 @@ import java.util.stream.Gatherers;
  * Its methods belong to one controlling thread.
  */
 public final class Driver implements AutoCloseable {
-  private static final int SET_UP_CONCURRENCY =
+  private static final int MIN_SET_UP_CONCURRENCY =
       Math.max(2, Runtime.getRuntime().availableProcessors() / 3);
+
+  /** A large warehouse runs on more cores than the driver's machine has. */
+  private static final int TABLETS_PER_SET_UP_REQUEST = 60_000;
+
   private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<CoordinatorClient> coordinators;
@@ -207,11 +211,13 @@ public final class Driver implements AutoCloseable {
         : load;
   }
 
-  private static <T> void runConcurrently(Collection<T> items, Consumer<T> action) {
+  private <T> void runConcurrently(Collection<T> items, Consumer<T> action) {
     items.stream()
         .gather(
             Gatherers.mapConcurrent(
-                SET_UP_CONCURRENCY,
+                Math.max(
+                    MIN_SET_UP_CONCURRENCY,
+                    warehouse.getTabletCount() / TABLETS_PER_SET_UP_REQUEST),
                 item -> {
                   action.accept(item);
                   return item;

@@ -1,30 +1,21 @@
 package io.yardmaster.benchmark.report;
 
-import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.testing.MetricsPage;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The result cache's counters, summed over the coordinators that answer. */
 public record CacheCounters(double hitCount, double missCount) {
-  private static final Pattern METRIC =
-      Pattern.compile(
-          "^yardmaster_query_result_cache_requests_total\\{.*result=\"(hit|miss)\".*} (\\S+)$",
-          Pattern.MULTILINE);
+  private static final String METRIC_NAME = "yardmaster_query_result_cache_requests_total";
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   public static CacheCounters fetch(List<CoordinatorClient> coordinators) {
-    Map<String, Double> counts =
+    List<MetricsPage> pages =
         coordinators.stream()
-            .flatMap(coordinator -> METRIC.matcher(fetchMetrics(coordinator)).results())
-            .collect(
-                Collectors.toMap(
-                    match -> match.group(1),
-                    match -> Double.parseDouble(match.group(2)),
-                    Double::sum));
-    return new CacheCounters(counts.getOrDefault("hit", 0.0), counts.getOrDefault("miss", 0.0));
+            .flatMap(coordinator -> MetricsPage.fetch(coordinator, TIMEOUT).stream())
+            .toList();
+    return new CacheCounters(countRequests(pages, "hit"), countRequests(pages, "miss"));
   }
 
   /** Returns 0 if the cache was not used since {@code earlier}. */
@@ -34,11 +25,8 @@ public record CacheCounters(double hitCount, double missCount) {
     return requests > 0 ? hits / requests : 0;
   }
 
-  private static String fetchMetrics(CoordinatorClient coordinator) {
-    try {
-      return coordinator.fetchText("/metrics", Duration.ofSeconds(3));
-    } catch (ClusterException e) {
-      return "";
-    }
+  private static double countRequests(List<MetricsPage> pages, String result) {
+    String label = "result=\"%s\"".formatted(result);
+    return pages.stream().mapToDouble(page -> page.sumValues(METRIC_NAME, label)).sum();
   }
 }

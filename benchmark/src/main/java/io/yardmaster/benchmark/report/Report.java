@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.collect.Maps;
+import io.yardmaster.benchmark.driver.RequestLog.Timing;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The JSON line of a run: sections in the order in which they were added. Not thread-safe. */
 public final class Report {
@@ -40,7 +43,7 @@ public final class Report {
     sections.put(name, value);
   }
 
-  /** Loads that went first to one of {@code failedCoordinators} do not count for the stall. */
+  /** Adds the figures of the requests, and of the nodes' {@code samples} during them. */
   public void putTraffic(
       TrafficResult traffic, List<NodeMonitor.Sample> samples, Set<String> failedCoordinators) {
     RequestSummary loads = RequestSummary.summarizeLog(traffic.loads(), traffic);
@@ -56,15 +59,34 @@ public final class Report {
             && rowsets.levelledOff());
     putSection("loads", loads);
     putSection("queries", queries);
-    putSection(
-        "longest_stall_ms",
-        Stalls.findLongestStallMillis(
-            traffic.loads().getTimings().stream()
-                .filter(load -> !failedCoordinators.contains(load.coordinator()))
-                .toList(),
-            traffic.endNanos()));
+    putFailover(traffic, failedCoordinators);
     putSection("rowsets", rowsets);
     putSection("driver_lag_ms", Percentiles.ofMicros(traffic.lagMicros()));
+  }
+
+  public void putFootprints(Map<String, List<CoordinatorMonitor.Sample>> samples) {
+    putSection("footprints", Maps.transformValues(samples, FootprintSummary::summarizeSamples));
+  }
+
+  private void putFailover(TrafficResult traffic, Set<String> failedCoordinators) {
+    List<Timing> loads = selectSurvivorTimings(traffic.loads().getTimings(), failedCoordinators);
+    putSection("longest_stall_ms", Stalls.findLongestStallMillis(loads, traffic.endNanos()));
+    if (!failedCoordinators.isEmpty()) {
+      List<Timing> queries =
+          selectSurvivorTimings(traffic.queries().getTimings(), failedCoordinators);
+      putSection("failed_coordinators", new TreeSet<>(failedCoordinators));
+      putSection("survivor_load_ms", Percentiles.ofTimings(loads));
+      putSection("survivor_query_ms", Percentiles.ofTimings(queries));
+    }
+  }
+
+  /** Returns all {@code timings} if no coordinator survived, so that an outage is not hidden. */
+  static List<Timing> selectSurvivorTimings(List<Timing> timings, Set<String> failedCoordinators) {
+    List<Timing> selected =
+        timings.stream()
+            .filter(timing -> !failedCoordinators.contains(timing.coordinator()))
+            .toList();
+    return selected.isEmpty() ? timings : selected;
   }
 
   public String formatJson() {

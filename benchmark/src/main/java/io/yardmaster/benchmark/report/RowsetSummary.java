@@ -2,7 +2,6 @@ package io.yardmaster.benchmark.report;
 
 import io.yardmaster.benchmark.report.NodeMonitor.Sample;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The pressure on compaction.
@@ -30,17 +29,14 @@ public record RowsetSummary(
     return new RowsetSummary(
         (double) last.publishedRowsetCount() / Math.max(1, samples.size() - 2),
         compactedShare,
-        findHighestCounts(samples, 8),
+        findHighestCounts(samples, Trends.PART_COUNT),
         compactedShare >= 0.95 && quarters.get(3) <= 1.1 * quarters.get(2) + 5);
   }
 
   private static List<Integer> findHighestCounts(List<Sample> samples, int partCount) {
-    return IntStream.range(0, partCount)
-        .mapToObj(
-            part ->
-                samples.subList(
-                    part * samples.size() / partCount, (part + 1) * samples.size() / partCount))
-        .map(part -> part.stream().mapToInt(Sample::highestRowsetCount).max().orElse(0))
-        .toList();
+    return Trends.summarizeParts(
+        samples,
+        partCount,
+        part -> part.stream().mapToInt(Sample::highestRowsetCount).max().orElse(0));
   }
 }

@@ -9,7 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The course of a run, second by second, for plots. */
-public record Timeline(List<Second> seconds) {
+public record Timeline(
+    List<Second> seconds, Map<String, List<CoordinatorMonitor.Sample>> coordinatorSamples) {
   /**
    * Counts are of the requests that succeeded in this second, latencies of those scheduled in it.
    */
@@ -46,7 +47,10 @@ public record Timeline(List<Second> seconds) {
     }
   }
 
-  public static Timeline of(TrafficResult traffic, List<NodeMonitor.Sample> samples) {
+  public static Timeline of(
+      TrafficResult traffic,
+      List<NodeMonitor.Sample> samples,
+      Map<String, List<CoordinatorMonitor.Sample>> coordinatorSamples) {
     Series loads = new Series(traffic.loads().getTimings(), traffic.startNanos());
     Series queries = new Series(traffic.queries().getTimings(), traffic.startNanos());
     return new Timeline(
@@ -60,6 +64,7 @@ public record Timeline(List<Second> seconds) {
                         queries.getCompletedCount(second),
                         queries.getLatency(second),
                         samples.get(Math.min(second, samples.size() - 1)).highestRowsetCount()))
-            .toList());
+            .toList(),
+        coordinatorSamples);
   }
 }

@@ -8,6 +8,7 @@ import io.yardmaster.benchmark.report.NodeMonitor.Sample;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,31 @@ class MeasurementTest {
     assertThat(isLevelledOff(second -> new Sample(20, 100L * second, 94L * second))).isFalse();
     assertThat(isLevelledOff(second -> new Sample(2 * second, 100L * second, 96L * second)))
         .isFalse();
+  }
+
+  @Test
+  void countsEveryRequestIfNoCoordinatorSurvived() {
+    List<Timing> timings = List.of(new Timing(0, 1, "a"), new Timing(0, 2, "b"));
+
+    assertThat(Report.selectSurvivorTimings(timings, Set.of("a")))
+        .containsExactly(timings.getLast());
+    assertThat(Report.selectSurvivorTimings(timings, Set.of("a", "b"))).isEqualTo(timings);
+  }
+
+  @Test
+  void showsHeapGrowthBeneathGarbageAndCountsRestarts() {
+    List<CoordinatorMonitor.Sample> samples =
+        IntStream.range(0, 80)
+            .mapToObj(
+                second ->
+                    new CoordinatorMonitor.Sample(
+                        second, second % 30, second + 50 * (second % 10), 0, 0, 0, 0, 0))
+            .toList();
+
+    FootprintSummary summary = FootprintSummary.summarizeSamples(samples);
+
+    assertThat(summary.heapMib()).containsExactly(0L, 10L, 20L, 30L, 40L, 50L, 60L, 70L);
+    assertThat(summary.restarts()).isEqualTo(2);
   }
 
   private static boolean isLevelledOff(IntFunction<Sample> samples) {

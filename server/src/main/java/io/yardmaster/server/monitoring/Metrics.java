@@ -51,6 +51,7 @@ public final class Metrics implements AutoCloseable {
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),
             new UptimeMetrics(),
+            new FootprintMetrics(dataDirectory),
             new DiskSpaceMetrics(dataDirectory.toFile()))
         .forEach(binder -> binder.bindTo(registry));
   }

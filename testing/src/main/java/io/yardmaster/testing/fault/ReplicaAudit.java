@@ -3,6 +3,7 @@ package io.yardmaster.testing.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.hash.Hashing;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
@@ -24,6 +25,7 @@ import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.Violation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,9 +33,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaAudit {
   private static final int REPLICATION_FACTOR = 3;
+  private static final int CONCURRENCY = 2 * Runtime.getRuntime().availableProcessors();
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PASS_INTERVAL = Duration.ofMillis(500);
 
-  private record Replica(Member node, ReplicaInfo info) {
+  private record Replica(NodeProbe node, ReplicaInfo info) {
     @Override
     public String toString() {
       return "%s at version %d%s"
@@ -57,10 +62,15 @@ public final class ReplicaAudit {
 
   private record TabletVersion(long tabletId, long version) {}
 
-  private final List<Member> nodes;
+  private final List<NodeProbe> nodes;
   private final Map<Long, Long> targetVersions = new HashMap<>();
 
   public ReplicaAudit(List<Member> nodes) {
+    this(Collections2.transform(nodes, NodeProbe::new));
+  }
+
+  /** Audits nodes at any address. Their connections are closed after each use. */
+  public ReplicaAudit(Collection<NodeProbe> nodes) {
     this.nodes = List.copyOf(nodes);
   }
 
@@ -91,23 +101,26 @@ public final class ReplicaAudit {
       return laggingTablet.isPresent()
           ? laggingTablet
           : findDivergentTablet(replicas.stream().filter(this::isCurrent).toList());
-    } catch (IOException e) {
+    } catch (UncheckedIOException e) {
       return Optional.of(e.toString());
     }
   }
 
-  private List<Replica> listReplicas() throws IOException {
-    List<Replica> replicas = new ArrayList<>();
-    for (Member node : nodes) {
-      try (NodeProbe probe = new NodeProbe(node)) {
-        probe
-            .fetchReplicas()
-            .getGetReplicas()
-            .getReplicasList()
-            .forEach(info -> replicas.add(new Replica(node, info)));
-      }
+  private List<Replica> listReplicas() {
+    return nodes.stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENCY, ReplicaAudit::fetchReplicas))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Replica> fetchReplicas(NodeProbe node) {
+    try (node) {
+      return node.fetchReplicas().getGetReplicas().getReplicasList().stream()
+          .map(info -> new Replica(node, info))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list the replicas of %s: %s".formatted(node, e), e);
     }
-    return replicas;
   }
 
   private Optional<String> findStagedRowset() {
@@ -123,7 +136,7 @@ public final class ReplicaAudit {
                           replica,
                           replica.info().getStagedTxnIdsList()))
           .findFirst();
-    } catch (IOException e) {
+    } catch (UncheckedIOException e) {
       return Optional.of(e.toString());
     }
   }
@@ -152,10 +165,22 @@ public final class ReplicaAudit {
    * Scans past the first finding, because a node learns of a corrupt replica only by reading it.
    */
   private static Optional<String> findDivergentTablet(List<Replica> replicas) {
-    Map<TabletVersion, Long> expectedHashes = new HashMap<>();
+    Map<TabletVersion, Long> expectedHashes = new ConcurrentHashMap<>();
+    List<String> findings =
+        groupReplicas(replicas, Replica::node).stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENCY, nodeReplicas -> compareContents(nodeReplicas, expectedHashes)))
+            .flatMap(List::stream)
+            .toList();
+    return findings.stream().findFirst();
+  }
+
+  /** Scans one node's replicas. The first scan of a tablet's version sets its expected hash. */
+  private static List<String> compareContents(
+      List<Replica> replicas, Map<TabletVersion, Long> expectedHashes) {
     List<String> findings = new ArrayList<>();
-    for (List<Replica> group :
-        groupReplicas(replicas, replica -> List.of(replica.node(), replica.info().getTableId()))) {
+    for (List<Replica> group : groupReplicas(replicas, replica -> replica.info().getTableId())) {
       try {
         Long2LongOpenHashMap hashes = hashContents(group);
         for (Replica replica : group) {
@@ -171,15 +196,14 @@ public final class ReplicaAudit {
         findings.add(e.toString());
       }
     }
-    return findings.stream().findFirst();
+    return findings;
   }
 
   /** Returns, by tablet, a hash that ignores row order. The replicas share a node and a table. */
   private static Long2LongOpenHashMap hashContents(List<Replica> replicas) throws IOException {
-
     Long2LongOpenHashMap hashes = new Long2LongOpenHashMap();
     long queryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    try (NodeProbe probe = new NodeProbe(replicas.getFirst().node())) {
+    try (NodeProbe probe = replicas.getFirst().node()) {
       List<Column> columns = fetchColumns(probe, replicas.getFirst().info().getTabletId());
       List<DataType> types = new ArrayList<>(columns.stream().map(Column::getType).toList());
       types.add(DataType.newBuilder().setKind(TypeKind.BIGINT).build());
