@@ -34,8 +34,16 @@ public interface JournalStateMachine<R> {
 
   /**
    * Replaces the whole state with a snapshot, at start or when this member lags behind the leader's
-   * truncated log. The files have passed their checksums. They must not be modified, and are
-   * deleted later, so copy or hard-link those that stay in use.
+   * truncated log. The files have passed their checksums, unless {@link #isCheckedOnRead}. They
+   * must not be modified, and are deleted later, so copy or hard-link those that stay in use.
    */
   void loadSnapshot(Path directory) throws IOException;
+
+  /**
+   * Returns whether every read of a snapshot's {@code file} fails rather than returns damaged data.
+   * At start, the journal may verify such a file after loading it. Called on any thread.
+   */
+  default boolean isCheckedOnRead(Path file) {
+    return false;
+  }
 }

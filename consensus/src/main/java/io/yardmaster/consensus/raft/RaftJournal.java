@@ -27,6 +27,7 @@ import io.yardmaster.consensus.recovery.VoterRecovery;
 import io.yardmaster.consensus.storage.DiskInspection;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.SnapshotVerifier;
 import io.yardmaster.consensus.storage.WatermarkFile;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
@@ -62,6 +63,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Closeable directoryLock;
   private final WatermarkFile watermarkFile;
+  private final SnapshotVerifier snapshotVerifier;
   private final LeadershipTracker leadership;
   private final ThreadEventLoop barrierLoop = new ThreadEventLoop("journal-read-barrier");
   private final ReadBarrier readBarrier;
@@ -91,6 +93,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     watermarkFile =
         new WatermarkFile(
             settings.get(ConsensusSettings.WATERMARK_DIRECTORY), context.ownAddress());
+    snapshotVerifier =
+        new SnapshotVerifier(context.directory(), context.stateMachine()::isCheckedOnRead);
     leadership = new LeadershipTracker(context.ownAddress());
     appendTimer = registry.timer("yardmaster.journal.append");
     readIndexTimer = registry.timer("yardmaster.journal.read.index");
@@ -265,7 +269,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
 
   private void superviseMember() {
     try {
-      DiskInspection disk = DiskInspection.inspectDisk(context.directory(), watermarkFile);
+      DiskInspection disk =
+          DiskInspection.inspectDisk(context.directory(), watermarkFile, snapshotVerifier);
       VoterRecovery voterRecovery =
           new VoterRecovery(
               context.settings(),
@@ -288,6 +293,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       }
       running = journal;
       leadership.enableAppends();
+      Thread.ofPlatform().name("journal-verifier").daemon().start(this::verifyDeferredFiles);
       while (!closed && fatalError.get() == null) {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
         if (!disk.state().isRecovering()) {
@@ -298,6 +304,14 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
         journal.sleepUntilMaintenance(MAINTENANCE_INTERVAL);
       }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      reportFatalError(e);
+    }
+  }
+
+  private void verifyDeferredFiles() {
+    try {
+      snapshotVerifier.verifyDeferredFiles();
+    } catch (IOException | RuntimeException e) {
       reportFatalError(e);
     }
   }
@@ -346,6 +360,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
 
   private void reportFatalError(Throwable error) {
     if (!closed && fatalError.compareAndSet(null, error)) {
+      snapshotVerifier.requestFullVerification();
       fatalErrorHandler.accept(error);
     }
   }

@@ -75,7 +75,13 @@ final class RunningJournal implements AutoCloseable {
             MemberRecords.toPeerId(context.ownAddress(), state.getMember().getPeerIndex()));
     member = new RaftMember(node);
     snapshots =
-        new SnapshotManager(settings, context.stateMachine(), member, context.directory(), state);
+        new SnapshotManager(
+            settings,
+            context.stateMachine(),
+            member,
+            context.directory(),
+            state,
+            fatalErrorHandler);
     electionTimer =
         new ElectionTimer(node, stateClient, settings.get(ConsensusSettings.ELECTION_TIMEOUT));
     membership = new MembershipManager(member, state, stateClient);

@@ -11,6 +11,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.consensus.storage.DamagedFileException;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.consensus.storage.SnapshotDirectory;
@@ -18,9 +19,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +35,17 @@ import org.slf4j.LoggerFactory;
 final class SnapshotManager {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotManager.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+  private static final long NO_INDEX = -1;
 
   private final JournalStateMachine<?> stateMachine;
   private final RaftMember member;
   private final JournalDirectory directory;
   private final DurableState state;
+  private final Consumer<Throwable> fatalErrorHandler;
   private final int maxEntryCount;
   private final long maxEntryBytes;
   private final AtomicLong appliedBytes = new AtomicLong();
-  private volatile long damagedSnapshotIndex = -1;
+  private volatile long damagedSnapshotIndex = NO_INDEX;
   private volatile @Nullable SnapshotMeta savedMeta;
   private volatile CompletableFuture<Void> runningSnapshot =
       CompletableFuture.completedFuture(null);
@@ -50,11 +55,13 @@ final class SnapshotManager {
       JournalStateMachine<?> stateMachine,
       RaftMember member,
       JournalDirectory directory,
-      DurableState state) {
+      DurableState state,
+      Consumer<Throwable> fatalErrorHandler) {
     this.stateMachine = stateMachine;
     this.member = member;
     this.directory = directory;
     this.state = state;
+    this.fatalErrorHandler = fatalErrorHandler;
     maxEntryCount = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_COUNT);
     maxEntryBytes = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_BYTES);
   }
@@ -157,13 +164,35 @@ final class SnapshotManager {
   /** Reads the whole snapshot. If it is damaged, throws and has it replaced with a new one. */
   void verifySnapshot(long index) {
     try {
-      getDirectory(index).verifyFiles();
+      verifyOrReplaceSnapshot(index);
     } catch (IOException e) {
-      logger.error("Replacing the snapshot at index={}: {}", index, e.getMessage());
-      damagedSnapshotIndex = index;
-      member.appendEmptyEntry();
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void verifyOrReplaceSnapshot(long index) throws IOException {
+    try {
+      getDirectory(index).verifyFiles();
+      damagedSnapshotIndex = NO_INDEX;
+    } catch (DamagedFileException e) {
+      // An older snapshot lacks files because it is being deleted.
+      if (directory.findLatestSnapshot().equals(Optional.of(getDirectory(index)))) {
+        replaceSnapshot(index, e);
+      }
+      throw e;
+    }
+  }
+
+  private void replaceSnapshot(long index, DamagedFileException damage) {
+    long replacedIndex = damagedSnapshotIndex;
+    if (replacedIndex != NO_INDEX && replacedIndex < index) {
+      // The replacement is damaged too, so it links a damaged file of the live state.
+      fatalErrorHandler.accept(damage);
+      return;
+    }
+    logger.error("Replacing the snapshot at index={}: {}", index, damage.getMessage());
+    damagedSnapshotIndex = index;
+    member.appendEmptyEntry();
   }
 
   private SnapshotDirectory getDirectory(long index) {

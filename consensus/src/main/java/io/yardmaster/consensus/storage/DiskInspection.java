@@ -1,12 +1,9 @@
 package io.yardmaster.consensus.storage;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberRecord;
 import io.yardmaster.consensus.proto.Watermark;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The result of reading all of a member's files at start. Nothing on the disk has been changed.
+ * The result of reading a member's files at start. Nothing on the disk has been changed.
  *
  * @param state the intact part of the disk
  * @param current whether the disk holds everything in a watermark of this boot, so that the member
@@ -27,7 +24,8 @@ import org.slf4j.LoggerFactory;
 public record DiskInspection(DurableState state, boolean current, List<Path> damagedPaths) {
   private static final Logger logger = LoggerFactory.getLogger(DiskInspection.class);
 
-  public static DiskInspection inspectDisk(JournalDirectory directory, WatermarkFile watermarkFile)
+  public static DiskInspection inspectDisk(
+      JournalDirectory directory, WatermarkFile watermarkFile, SnapshotVerifier snapshotVerifier)
       throws IOException {
     Optional<MemberRecord> storedMember = readMember(directory.memberFile());
     Optional<Watermark> watermark =
@@ -52,7 +50,7 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
     List<Path> damagedPaths = new ArrayList<>();
     LogSummary log = new LogSummary(member.getInitialVotersList());
     try {
-      readSnapshot(directory).ifPresent(log::addSnapshot);
+      snapshotVerifier.verifyAtStart().ifPresent(log::addSnapshot);
     } catch (DamagedFileException e) {
       logger.error(e.getMessage());
       damagedPaths.add(directory.snapshotsDirectory());
@@ -97,28 +95,6 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
       }
       return Optional.empty();
     }
-  }
-
-  private static Optional<SnapshotMeta> readSnapshot(JournalDirectory directory)
-      throws IOException {
-    if (Files.notExists(directory.snapshotsDirectory())) {
-      return Optional.empty();
-    }
-    long latestIndex = 0;
-    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
-    try (DirectoryStream<Path> snapshots =
-        Files.newDirectoryStream(directory.snapshotsDirectory(), prefix + "*")) {
-      for (Path snapshot : snapshots) {
-        latestIndex =
-            Math.max(
-                latestIndex,
-                Long.parseLong(snapshot.getFileName().toString().substring(prefix.length())));
-      }
-    }
-    return latestIndex == 0
-        ? Optional.empty()
-        : Optional.of(
-            new SnapshotDirectory(directory.snapshotDirectory(latestIndex)).verifyFiles());
   }
 
   /**

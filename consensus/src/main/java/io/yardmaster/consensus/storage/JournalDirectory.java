@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The layout of the journal's part of a data directory. */
 public record JournalDirectory(Path root) {
@@ -40,6 +42,26 @@ public record JournalDirectory(Path root) {
   /** Returns the file whose existence is an operator's order to stop waiting for other voters. */
   public Path overrideFile() {
     return root.resolve("force-recovery");
+  }
+
+  /** Returns the file whose existence says that the previous process ended with a fatal error. */
+  public Path failureMarkerFile() {
+    return root.resolve("failed");
+  }
+
+  public Optional<SnapshotDirectory> findLatestSnapshot() throws IOException {
+    if (Files.notExists(snapshotsDirectory())) {
+      return Optional.empty();
+    }
+    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
+    try (Stream<Path> paths = Files.list(snapshotsDirectory())) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> name.startsWith(prefix))
+          .map(name -> Long.parseLong(name.substring(prefix.length())))
+          .max(Long::compare)
+          .map(index -> new SnapshotDirectory(snapshotDirectory(index)));
+    }
   }
 
   /** Creates the directory and locks it against other processes, until the result is closed. */

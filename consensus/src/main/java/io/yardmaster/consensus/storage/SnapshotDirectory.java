@@ -75,12 +75,13 @@ public record SnapshotDirectory(Path directory) {
   /** Reads every file, and throws {@link DamagedFileException} if one is not as it was written. */
   @CanIgnoreReturnValue
   public SnapshotMeta verifyFiles() throws IOException {
+    return verifyFilesExcept(Set.of());
+  }
+
+  SnapshotMeta verifyFilesExcept(Set<String> skippedNames) throws IOException {
     SnapshotManifest manifest = readManifest();
-    for (Map.Entry<String, Integer> checksum : manifest.getChecksumsMap().entrySet()) {
-      Path file = directory.resolve(checksum.getKey());
-      if (Files.notExists(file) || computeChecksum(file) != checksum.getValue()) {
-        throw new DamagedFileException(file, "it is missing or fails its checksum");
-      }
+    for (String name : Sets.difference(manifest.getChecksumsMap().keySet(), skippedNames)) {
+      verifyFile(manifest, name);
     }
     SnapshotMeta meta = SnapshotMeta.parseFrom(manifest.getSnapshotMeta());
     Path tableFile = directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
@@ -91,6 +92,24 @@ public record SnapshotDirectory(Path directory) {
       throw new DamagedFileException(tableFile, "it differs from the manifest");
     }
     return meta;
+  }
+
+  Set<String> listStateFileNames() throws IOException {
+    return readManifest().getChecksumsMap().keySet();
+  }
+
+  void verifyFileIfListed(String name) throws IOException {
+    SnapshotManifest manifest = readManifest();
+    if (manifest.containsChecksums(name)) {
+      verifyFile(manifest, name);
+    }
+  }
+
+  private void verifyFile(SnapshotManifest manifest, String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (Files.notExists(file) || computeChecksum(file) != manifest.getChecksumsOrThrow(name)) {
+      throw new DamagedFileException(file, "it is missing or fails its checksum");
+    }
   }
 
   /**

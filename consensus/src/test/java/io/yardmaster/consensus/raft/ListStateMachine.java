@@ -15,6 +15,12 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
   private static final String FILE_NAME = "lines";
 
   private final List<String> lines = new ArrayList<>();
+  private final Path sharedFile;
+
+  /** If {@code sharedFile} exists, every snapshot has a hard link to it. */
+  ListStateMachine(Path sharedFile) {
+    this.sharedFile = sharedFile;
+  }
 
   synchronized List<String> getLines() {
     return List.copyOf(lines);
@@ -29,9 +35,18 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
   @Override
   public JournalStateMachine.Snapshot captureSnapshot() {
     List<String> capturedLines = getLines();
-    return directory ->
-        Files.write(
-            Files.createDirectory(directory.resolve("nested")).resolve(FILE_NAME), capturedLines);
+    return directory -> {
+      Files.write(
+          Files.createDirectory(directory.resolve("nested")).resolve(FILE_NAME), capturedLines);
+      if (Files.exists(sharedFile)) {
+        Files.createLink(directory.resolve(sharedFile.getFileName()), sharedFile);
+      }
+    };
+  }
+
+  @Override
+  public boolean isCheckedOnRead(Path file) {
+    return file.endsWith(sharedFile.getFileName());
   }
 
   @Override

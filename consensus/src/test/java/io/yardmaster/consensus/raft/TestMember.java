@@ -46,7 +46,7 @@ final class TestMember implements PeerClient {
   private final Path watermarkDirectory;
   private final Set<String> blockedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<String, Duration> replicationDelays = new ConcurrentHashMap<>();
-  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private volatile CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private Settings settings;
   private NettyTransport transport;
   private volatile boolean running;
@@ -71,7 +71,7 @@ final class TestMember implements PeerClient {
   void start() {
     MeterRegistry registry = new SimpleMeterRegistry();
     transport = NettyTransport.start(settings, registry);
-    stateMachine = new ListStateMachine();
+    stateMachine = new ListStateMachine(getSharedFile());
     running = true;
     journal =
         RaftJournal.start(settings, stateMachine, this, transport, registry, fatalError::complete);
@@ -138,6 +138,17 @@ final class TestMember implements PeerClient {
 
   CompletableFuture<Throwable> getFatalError() {
     return fatalError;
+  }
+
+  /** Waits for a fatal error that the test expects, and forgets it. */
+  Throwable takeFatalError() {
+    Throwable error = fatalError.join();
+    fatalError = new CompletableFuture<>();
+    return error;
+  }
+
+  Path getSharedFile() {
+    return dataDirectory.resolve("shared");
   }
 
   CompletableFuture<Integer> appendLine(String line) {

@@ -5,6 +5,7 @@ import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
+import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.replay.AppliedEntry;
@@ -83,6 +84,11 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   @Override
   public void loadSnapshot(Path directory) throws IOException {
     publishImage(SnapshotFiles.readSnapshot(directory, store));
+  }
+
+  @Override
+  public boolean isCheckedOnRead(Path file) {
+    return RocksDbStore.isTableFile(file);
   }
 
   private void publishImage(MetadataImage newImage) {

@@ -88,6 +88,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     database = openDatabase();
   }
 
+  /** RocksDB never modifies a table file, and checks the checksum of each block that it reads. */
+  public static boolean isTableFile(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
   @Override
   public @Nullable ByteString get(ByteString key) {
     return runOperation(() -> Optional.ofNullable(database.get(key.toByteArray())))
@@ -150,8 +155,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       clearDirectory();
       for (Path file : files.toList()) {
         Path target = directory.resolve(file.getFileName());
-        // RocksDB never modifies a table file, but appends to the others.
-        if (file.toString().endsWith(".sst")) {
+        if (isTableFile(file)) {
           Files.createLink(target, file);
         } else {
           Files.copy(file, target);
