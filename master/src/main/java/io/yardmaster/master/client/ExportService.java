@@ -2,6 +2,7 @@ package io.yardmaster.master.client;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.proto.BeginExportReply;
 import io.yardmaster.master.proto.BeginExportRequest;
@@ -17,6 +18,7 @@ import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the image and the labels at one journal index, in pages. Every coordinator answers, so an
  * export costs the master nothing and works without one. Callers are on the peer port, and so have
- * proved the cluster secret. Only the latest export stays pinned. Thread-safe.
+ * proved the cluster secret. Only the latest export is pinned, and only while it is being read.
+ * Thread-safe.
  */
 public final class ExportService {
   public static final RpcMethod<BeginExportRequest, BeginExportReply> BEGIN =
@@ -46,11 +49,14 @@ public final class ExportService {
   private static final int IMAGE_BYTES_PER_REPLY = 4 << 20;
   private static final int LABELS_PER_REPLY = 10_000;
 
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
   private record Export(MetadataImage image, ByteString imageFile) {}
 
   private final LocalMetadataView metadata;
   private final Executor executor;
-  private volatile @Nullable Export latestExport;
+  private @Nullable Export latestExport;
+  private EventLoop.@Nullable Cancellable releaseTimer;
 
   public ExportService(LocalMetadataView metadata, Executor executor) {
     this.metadata = metadata;
@@ -75,7 +81,7 @@ public final class ExportService {
 
   private BeginExportReply pinImage(MetadataImage image) {
     ByteString imageFile = ImageEncoder.serializeImage(image);
-    latestExport = new Export(image, imageFile);
+    retainExport(new Export(image, imageFile));
     return BeginExportReply.newBuilder()
         .setJournalIndex(image.journalIndex())
         .setImageBytes(imageFile.size())
@@ -112,14 +118,27 @@ public final class ExportService {
     return reply.build();
   }
 
-  private Export getExport(long journalIndex) {
+  private synchronized Export getExport(long journalIndex) {
     Export export = latestExport;
     if (export == null || export.image().journalIndex() != journalIndex) {
       throw new YardmasterException(
           ErrorCode.CONFLICT,
-          "The export at journalIndex=%d was ended by another export or by a restart"
-              .formatted(journalIndex));
+          "The export at journalIndex=%d was ended by another export, a restart, or %d s without a read"
+              .formatted(journalIndex, IDLE_TIMEOUT.toSeconds()));
     }
+    retainExport(export);
     return export;
+  }
+
+  private synchronized void retainExport(Export export) {
+    latestExport = export;
+    if (releaseTimer != null) {
+      releaseTimer.cancel();
+    }
+    releaseTimer = metadata.loop().schedule(IDLE_TIMEOUT, this::releaseExport);
+  }
+
+  private synchronized void releaseExport() {
+    latestExport = null;
   }
 }
