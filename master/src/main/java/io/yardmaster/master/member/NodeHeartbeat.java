@@ -66,7 +66,6 @@ final class NodeHeartbeat {
     MetadataImage image = term.getImage();
     StorageNode node = image.nodes().get(nodeId);
     if (node == null) {
-      term.clearAlert(getAlertKey());
       return;
     }
     HeartbeatRequest.Builder heartbeat =
@@ -97,6 +96,7 @@ final class NodeHeartbeat {
             () ->
                 term.raiseAlert(
                     getAlertKey(),
+                    image -> image.nodes().containsKey(nodeId),
                     "nodeId=%d refuses this master with %s".formatted(nodeId, error)));
         recordFailure(error);
       }

@@ -14,13 +14,13 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.Lane;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +36,13 @@ import org.slf4j.LoggerFactory;
 public final class Term {
   private static final Logger logger = LoggerFactory.getLogger(Term.class);
 
+  private record Alert(String message, Predicate<MetadataImage> subjectExists) {}
+
   private final MasterEnvironment environment;
   private final long raftTerm;
   private final Runnable restartHandler;
   private final JournalWriter journalWriter;
-  private final Map<String, String> alerts = new TreeMap<>();
+  private final Map<String, Alert> alerts = new TreeMap<>();
   private boolean closed;
 
   /** {@code restartHandler} runs after {@link #restart}, and if a callback throws. */
@@ -165,19 +167,27 @@ public final class Term {
     return environment.loop().currentTimeMillis();
   }
 
-  /** Shows operators a condition that the master cannot resolve, until it is cleared. */
-  public void raiseAlert(String key, String message) {
-    if (alerts.put(key, message) == null) {
+  /**
+   * Shows operators a condition that the master cannot resolve, until it is cleared or {@code
+   * subjectExists} finds that its node, table or partition was dropped.
+   */
+  public void raiseAlert(String key, Predicate<MetadataImage> subjectExists, String message) {
+    if (alerts.put(key, new Alert(message, subjectExists)) == null) {
       logger.warn(message);
     }
+  }
+
+  public void raiseAlert(String key, String message) {
+    raiseAlert(key, _ -> true, message);
   }
 
   public void clearAlert(String key) {
     alerts.remove(key);
   }
 
-  public Collection<String> getAlerts() {
-    return Collections.unmodifiableCollection(alerts.values());
+  public List<String> getAlerts() {
+    alerts.values().removeIf(alert -> !alert.subjectExists().test(getImage()));
+    return alerts.values().stream().map(Alert::message).toList();
   }
 
   /** Closes the term, so that the master begins it again with fresh soft state. */
