@@ -6,7 +6,6 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.JournalAdministration;
 import io.yardmaster.server.Coordinator;
 import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,8 +32,7 @@ final class CoordinatorCommands {
     public void run() {
       Coordinator coordinator = Coordinator.start(loadSettings());
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "shutdown"));
-      // Only a signal or a fatal error ends the process.
-      new Semaphore(0).acquireUninterruptibly();
+      coordinator.awaitRemoval();
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +56,7 @@ public final class Master implements LeadershipListener {
   }
 
   /** Starts both the master and the client side of one coordinator. Closing the loop stops them. */
-  public static ClusterContext start(MasterEnvironment environment) {
+  public static ClusterContext start(MasterEnvironment environment, BooleanSupplier isServing) {
     Master master = new Master(environment);
     master.register(MasterMethods.PROPOSE, ActiveMaster::propose);
     master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
@@ -73,7 +74,8 @@ public final class Master implements LeadershipListener {
     new ExportService(metadata, environment.backgroundExecutor())
         .register(environment.peerServer());
     CoordinatorHeartbeat heartbeat =
-        new CoordinatorHeartbeat(settings, channel, metadata, environment.storageClient());
+        new CoordinatorHeartbeat(
+            settings, channel, metadata, environment.storageClient(), isServing);
     heartbeat.start();
     RemoteMasterClient client =
         new RemoteMasterClient(

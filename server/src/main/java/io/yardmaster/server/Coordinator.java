@@ -1,5 +1,6 @@
 package io.yardmaster.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -15,16 +16,17 @@ import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.master.member.CoordinatorRemoval;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.planner.PlannerSettings;
-import io.yardmaster.planner.PlannerWarmUp;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
 import io.yardmaster.server.console.ConsoleRoutes;
@@ -45,11 +47,15 @@ import io.yardmaster.statement.write.PlannerExpressionBinder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +70,7 @@ public final class Coordinator implements AutoCloseable {
               RpcSettings.ALL,
               MasterSettings.ALL,
               SecuritySettings.ALL,
+              ServerSettings.ALL,
               HttpSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
@@ -74,9 +81,17 @@ public final class Coordinator implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
 
+  /** After this time the ports open even without a master, so that /api/ready can say why. */
+  private static final Duration MAX_OPENING_DELAY = Duration.ofSeconds(10);
+
   private final Settings settings;
   private final PrometheusMeterRegistry registry;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private final ClientPorts clientPorts = new ClientPorts();
+  private final CountDownLatch removal = new CountDownLatch(1);
+  private final WarmUp warmUp = new WarmUp();
+  private volatile boolean warmedUp;
 
   private Coordinator(Settings settings) {
     this.settings = settings;
@@ -84,13 +99,12 @@ public final class Coordinator implements AutoCloseable {
         addComponent(new Metrics(settings.get(CoordinatorSettings.DATA_DIRECTORY))).getRegistry();
   }
 
-  /** Returns once the ports are open, which may be before a master is elected. */
+  /**
+   * Returns once the ports are open: after the warm-up, or else after {@link #MAX_OPENING_DELAY}.
+   */
   public static Coordinator start(Settings settings) {
     settings.validate(SETTINGS);
-    Thread.ofPlatform()
-        .name("planner-warm-up")
-        .daemon()
-        .start(() -> PlannerWarmUp.planSampleQueries(new SqlTextParser()));
+
     Coordinator coordinator = new Coordinator(settings);
     try {
       coordinator.serveClients(coordinator.joinCluster());
@@ -104,6 +118,12 @@ public final class Coordinator implements AutoCloseable {
         settings.get(CoordinatorSettings.MYSQL_ADDRESS),
         settings.get(CoordinatorSettings.HTTP_ADDRESS));
     return coordinator;
+  }
+
+  /** Blocks until an operator has dropped this coordinator from the cluster. */
+  public void awaitRemoval() {
+    Uninterruptibles.awaitUninterruptibly(removal);
+    logger.info("Stopping, because this coordinator was dropped from the cluster");
   }
 
   /** Stops the components in the reverse order of their start, so clients go first. */
@@ -141,7 +161,12 @@ public final class Coordinator implements AutoCloseable {
             transport,
             transport,
             transport,
-            registry));
+            registry),
+        this::isServing);
+  }
+
+  private boolean isServing() {
+    return warmedUp && !clientPorts.isClosed();
   }
 
   private void serveClients(ClusterContext cluster) {
@@ -164,12 +189,34 @@ public final class Coordinator implements AutoCloseable {
         loads,
         new PlannerExpressionBinder(parser, planner),
         sessions);
-    MonitoringRoutes.addRoutes(router, cluster, registry);
+    new MonitoringRoutes(cluster, registry, this::isServing).addRoutes(router);
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
 
-    addComponent(MysqlServer.start(settings, sessions, authenticator, registry));
-    // HTTP opens last, so that its health checks cover the MySQL port too.
-    addComponent(HttpServer.start(settings, router));
+    registerRemovalMethods(cluster.peerServer());
+
+    warmUp
+        .runRemainingSteps(cluster.metadata())
+        .thenRun(() -> warmedUp = true)
+        .completeOnTimeout(null, MAX_OPENING_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    addComponent(clientPorts)
+        .open(
+            () -> MysqlServer.start(settings, sessions, authenticator, registry),
+            () -> HttpServer.start(settings, router));
+  }
+
+  private void registerRemovalMethods(PeerServer server) {
+    server.register(
+        CoordinatorRemoval.DRAIN,
+        empty ->
+            CompletableFuture.runAsync(clientPorts::close, Thread::startVirtualThread)
+                .thenApply(_ -> empty));
+    server.register(
+        CoordinatorRemoval.EXIT,
+        empty -> {
+          removal.countDown();
+          return CompletableFuture.completedFuture(empty);
+        });
   }
 
   private RocksDbStore openHistoryStore() {

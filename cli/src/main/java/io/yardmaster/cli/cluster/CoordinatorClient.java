@@ -34,8 +34,8 @@ public record CoordinatorClient(
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
   /** The reply of {@code /api/health}. */
-  public record Health(String role, int nodeCount, int onlineNodeCount) {
-    public static final Health UNAVAILABLE = new Health("unavailable", 0, 0);
+  public record Health(String role, int coordinatorCount, int nodeCount, int onlineNodeCount) {
+    public static final Health UNAVAILABLE = new Health("unavailable", 0, 0, 0);
 
     public boolean isMaster() {
       return role.equals("master");
@@ -128,7 +128,10 @@ public record CoordinatorClient(
       String role = data.path("role").asText();
       return List.of("master", "follower", "observer").contains(role)
           ? new Health(
-              role, data.path("total_backend_num").asInt(), data.path("online_backend_num").asInt())
+              role,
+              data.path("total_frontend_num").asInt(),
+              data.path("total_backend_num").asInt(),
+              data.path("online_backend_num").asInt())
           : Health.UNAVAILABLE;
     } catch (ClusterException e) {
       return Health.UNAVAILABLE;

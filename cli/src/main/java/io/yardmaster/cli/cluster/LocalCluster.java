@@ -92,7 +92,7 @@ public final class LocalCluster {
     getProcess(member).start(builder);
   }
 
-  /** Asks all coordinators at once, so that paused ones cost one timeout in all. */
+  /** Asks all coordinators at once, so that silent ones cost one timeout in all. */
   public Map<Member, Health> fetchHealth() {
     Map<Member, CompletableFuture<Health>> requests = new LinkedHashMap<>();
     for (Member member : getCoordinators()) {
@@ -100,7 +100,7 @@ public final class LocalCluster {
           member,
           CompletableFuture.supplyAsync(
               () ->
-                  getProcess(member).isRunning()
+                  getProcess(member).isRunning() && !getProcess(member).isPaused()
                       ? member.client().fetchHealth()
                       : Health.UNAVAILABLE,
               Thread::startVirtualThread));

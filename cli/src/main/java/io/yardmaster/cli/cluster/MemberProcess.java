@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,18 @@ public final class MemberProcess {
 
   public boolean isRunning() {
     return findHandle().isPresent();
+  }
+
+  /** Returns whether the process is stopped by a signal; false without Linux's /proc. */
+  boolean isPaused() {
+    Optional<ProcessHandle> handle = findHandle();
+    try {
+      return handle.isPresent()
+          && Files.readString(Path.of("/proc/%d/status".formatted(handle.get().pid())))
+              .contains("\nState:\tT");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Sends SIGKILL and waits for the exit. */

@@ -19,6 +19,7 @@ final class ReadinessCheck {
   }
 
   void waitUntilReady(Duration timeout) {
+    addedNodes = false;
     Optional<String> obstacle =
         Polling.waitUntilAbsent(
             timeout,
@@ -60,8 +61,12 @@ final class ReadinessCheck {
     }
     // An operator may have dropped some of these nodes, or added nodes that run elsewhere.
     int expectedCount = Math.min(master.get().getValue().nodeCount(), cluster.getNodes().size());
+    // A dropped coordinator never becomes ready. In a new cluster, observers have yet to join.
+    int droppedCount =
+        addedNodes ? 0 : Math.max(0, health.size() - master.get().getValue().coordinatorCount());
     return health.entrySet().stream()
         .filter(entry -> entry.getValue().onlineNodeCount() < expectedCount)
+        .skip(droppedCount)
         .map(
             entry ->
                 "%s is %s and sees %d of %d nodes online"

@@ -11,7 +11,7 @@ public interface ClusterHealth {
   /** Returns false if the master has found the node dead; true if it has not, or not yet. */
   boolean isNodeAlive(long nodeId);
 
-  /** Returns the live coordinators by RPC address, always including this one. */
+  /** Returns this coordinator and the others that serve clients, ordered by RPC address. */
   List<CoordinatorStatus> getLiveCoordinators();
 
   /** Returns the last status from the master; refreshed four times a second. */

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Tells the master that this coordinator is alive, and keeps the cluster status in its reply. */
 public final class CoordinatorHeartbeat implements ClusterHealth {
@@ -35,6 +36,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final MetadataJournal<?> journal;
   private final MetadataView metadata;
   private final StorageClient storageClient;
+  private final BooleanSupplier isServing;
   private final EventLoop loop;
   private volatile View view;
   private volatile boolean reachesDeadNodes;
@@ -44,7 +46,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
       Settings settings,
       MasterChannel channel,
       LocalMetadataView metadata,
-      StorageClient storageClient) {
+      StorageClient storageClient,
+      BooleanSupplier isServing) {
+    this.isServing = isServing;
     this.channel = channel;
     this.metadata = metadata;
     this.storageClient = storageClient;
@@ -95,6 +99,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
             .setReachesDeadNodes(reachesDeadNodes)
+            .setServing(isServing.getAsBoolean())
             .build();
     channel
         .call(MasterMethods.HEARTBEAT, request, TIMEOUT, TIMEOUT)
@@ -111,7 +116,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     Map<String, CoordinatorStatus> liveCoordinators =
         new TreeMap<>(Map.of(ownStatus.getRpcAddress(), ownStatus));
     for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
-      if (coordinator.getAlive()) {
+      if (coordinator.getAlive() && coordinator.getServing()) {
         liveCoordinators.put(coordinator.getRpcAddress(), coordinator);
       }
     }

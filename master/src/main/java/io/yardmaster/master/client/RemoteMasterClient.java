@@ -7,7 +7,6 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.OutcomeReply;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -19,7 +18,6 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The {@link MasterClient} over a {@link MasterChannel}. */
@@ -30,6 +28,7 @@ public final class RemoteMasterClient implements MasterClient {
   /** Adding a voter includes the transfer of a snapshot. */
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(10);
 
+  private final String ownAddress;
   private final MasterChannel channel;
   private final MetadataView metadata;
   private final EventLoop loop;
@@ -43,6 +42,7 @@ public final class RemoteMasterClient implements MasterClient {
       MetadataView metadata,
       EventLoop loop,
       RandomGenerator random) {
+    this.ownAddress = ownAddress;
     this.channel = channel;
     this.metadata = metadata;
     this.loop = loop;
@@ -125,6 +125,13 @@ public final class RemoteMasterClient implements MasterClient {
 
   @Override
   public CompletableFuture<Void> administer(AdminRequest request) {
+    if (request.getRemoveCoordinator().equals(ownAddress)) {
+      return CompletableFuture.failedFuture(
+          new YardmasterException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Cannot drop %s through its own client port, which the drop closes; connect to another coordinator"
+                  .formatted(ownAddress)));
+    }
     return metadata
         .awaitReadBarrier()
         .thenCompose(
@@ -152,13 +159,10 @@ public final class RemoteMasterClient implements MasterClient {
   }
 
   private CompletableFuture<Outcome> awaitReplicasCreated(Outcome outcome) {
-    Predicate<MetadataImage> areAllCreated =
-        image ->
-            outcome.getPartitionIdsList().stream()
-                .map(image.partitions()::get)
-                .allMatch(partition -> partition == null || partition.created());
+
     return metadata
-        .awaitImage(areAllCreated, COMMAND_TIMEOUT)
+        .awaitImage(
+            image -> image.areReplicasCreated(outcome.getPartitionIdsList()), COMMAND_TIMEOUT)
         .handle(
             (_, failure) -> {
               if (failure != null) {

@@ -86,7 +86,10 @@ public final class CoordinatorMonitor {
 
   private CompletableFuture<?> removeCoordinator(String address) {
     if (!address.equals(ownAddress)) {
-      return journal.removeMember(address);
+      return isSilentFor(LIVENESS_TIMEOUT, address)
+          ? journal.removeMember(address)
+          : new CoordinatorRemoval(journal, term.getEnvironment().peerClient())
+              .removeCoordinator(address);
     }
     // The caller repeats the request at the next master.
     return journal
@@ -118,11 +121,14 @@ public final class CoordinatorMonitor {
             .build();
   }
 
+  private boolean isSilentFor(Duration duration, String address) {
+    Heartbeat heartbeat = heartbeats.get(address);
+    return term.hasElapsed(duration, heartbeat == null ? startNanos : heartbeat.receivedNanos());
+  }
+
   private void closeIdBlocksOfSilentCoordinators() {
     for (IdBlock block : term.getImage().idBlocks().values()) {
-      Heartbeat heartbeat = heartbeats.get(block.getCoordinatorAddress());
-      if (term.hasElapsed(
-          idBlockTimeout, heartbeat == null ? startNanos : heartbeat.receivedNanos())) {
+      if (isSilentFor(idBlockTimeout, block.getCoordinatorAddress())) {
         term.propose(JournalRecord.newBuilder().setCloseIdBlock(block), _ -> {});
       }
     }

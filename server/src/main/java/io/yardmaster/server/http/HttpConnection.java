@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.yardmaster.server.ClientListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -39,12 +40,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** A request that is on its way when the server starts to drain has this long to arrive. */
   private static final long DRAIN_GRACE_MILLIS = 250;
-
-  /** Sent through the pipeline. */
-  enum Event {
-    /** Close after the current request. */
-    DRAIN
-  }
 
   private enum State {
     RECEIVING,
@@ -214,7 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // A running route has a timeout of its own.
     if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
       channel.close();
-    } else if (event == Event.DRAIN) {
+    } else if (event == ClientListener.Event.DRAIN) {
       draining = true;
       channel.eventLoop().schedule(this::closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
     }

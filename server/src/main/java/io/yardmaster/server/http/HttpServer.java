@@ -4,9 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.ChannelMatchers;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -15,7 +12,6 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.server.ClientListener;
@@ -28,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Listens for HTTP clients. With a certificate, the same port also serves HTTPS. */
 public final class HttpServer implements AutoCloseable {
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int CORES_PER_EVENT_LOOP = 4;
 
   /** The header columns of a wide table is long. */
@@ -42,9 +38,6 @@ public final class HttpServer implements AutoCloseable {
   private final boolean tlsRequired;
   private final Duration idleTimeout;
   private final Semaphore connectionSlots;
-
-  /** The connections, and the listening channel once it has accepted one. */
-  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
   private final ClientListener listener;
 
@@ -80,10 +73,6 @@ public final class HttpServer implements AutoCloseable {
   /** Stops accepting, and lets the running requests finish, so that a restart fails no load. */
   @Override
   public void close() {
-    channels.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly();
-    channels.forEach(
-        channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.DRAIN));
-    channels.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
     listener.close();
   }
 
@@ -93,8 +82,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     channel.closeFuture().addListener(_ -> connectionSlots.release());
-    channels.add(channel.parent());
-    channels.add(channel);
+
     ChannelPipeline pipeline = channel.pipeline();
     tls.ifPresent(
         context ->

@@ -6,11 +6,9 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.yardmaster.common.Futures;
-import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.master.client.ClusterHealth;
 import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.master.proto.CoordinatorStatus;
-import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -29,12 +27,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** What connectors and load balancers ask before they load: health, addresses and schemas. */
+/** What connectors ask before they load: addresses and schemas. */
 record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
   private static final Splitter TYPE_NAME_SPLITTER = Splitter.on('(');
 
   void addRoutes(HttpRouter router, BasicAuthentication authentication) {
-    router.addRoute("GET", "/api/health", _ -> getHealth().toFuture());
+
     router.addRoute(
         "GET", "/api/backends", authentication.requireUser((_, _) -> listBackends().toFuture()));
     router.addRoute(
@@ -61,29 +59,6 @@ record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
             && InetAddresses.forString(address.getHost()).isAnyLocalAddress()
         ? HostAndPort.fromParts(HostAndPort.fromString(rpcAddress).getHost(), address.getPort())
         : address;
-  }
-
-  /** Uses local state only, so that it answers without a master too. */
-  private HttpReply getHealth() {
-    JournalStatus journal = health.getJournalStatus();
-    String role =
-        switch (journal.state()) {
-          case LEADER -> "master";
-          case OBSERVER -> "observer";
-          case FOLLOWER, NO_LEADER, RECOVERING, FAILED -> "follower";
-        };
-    return HttpReply.ofSuccess(
-        ImmutableMap.of(
-            "role",
-            role,
-            "journal_state",
-            journal.state(),
-            "detail",
-            journal.detail(),
-            "total_backend_num",
-            metadata.getImage().nodes().size(),
-            "online_backend_num",
-            health.getStatus().getNodesList().stream().filter(NodeStatus::getAlive).count()));
   }
 
   /** Connectors send their loads to these addresses, so they are the coordinators'. */

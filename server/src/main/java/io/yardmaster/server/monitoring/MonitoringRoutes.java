@@ -2,25 +2,28 @@ package io.yardmaster.server.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableMap;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.Membership;
 import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.ClusterHealth;
+import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * The endpoints for Prometheus and load balancers. They need no account, and name no user's data.
  */
-public final class MonitoringRoutes {
+public record MonitoringRoutes(
+    ClusterContext cluster, PrometheusMeterRegistry registry, BooleanSupplier isServing) {
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
 
-  private MonitoringRoutes() {}
-
-  public static void addRoutes(
-      HttpRouter router, ClusterContext cluster, PrometheusMeterRegistry registry) {
+  public void addRoutes(HttpRouter router) {
     new ClusterGauges(cluster).registerGauges();
     router.addRoute(
         "GET",
@@ -31,15 +34,47 @@ public final class MonitoringRoutes {
                     "text/plain; version=0.0.4; charset=utf-8",
                     registry.scrape().getBytes(UTF_8))
                 .toFuture());
-    router.addRoute("GET", "/api/ready", _ -> checkReadiness(cluster));
+    router.addRoute("GET", "/api/health", _ -> getHealth().toFuture());
+    router.addRoute("GET", "/api/ready", _ -> checkReadiness());
+  }
+
+  /** Uses local state only, so that it answers without a master too. */
+  private HttpReply getHealth() {
+    ClusterHealth health = cluster.health();
+    Membership membership = health.getMembership();
+    JournalStatus journal = health.getJournalStatus();
+    String role =
+        switch (journal.state()) {
+          case LEADER -> "master";
+          case OBSERVER -> "observer";
+          case FOLLOWER, NO_LEADER, RECOVERING, FAILED -> "follower";
+        };
+    return HttpReply.ofSuccess(
+        ImmutableMap.of(
+            "role",
+            role,
+            "journal_state",
+            journal.state(),
+            "detail",
+            journal.detail(),
+            "total_frontend_num",
+            membership.voters().size() + membership.observers().size(),
+            "total_backend_num",
+            cluster.metadata().getImage().nodes().size(),
+            "online_backend_num",
+            health.getStatus().getNodesList().stream().filter(NodeStatus::getAlive).count()));
   }
 
   /** A read barrier proves that a master exists and that this coordinator has caught up with it. */
-  private static CompletableFuture<HttpReply> checkReadiness(ClusterContext cluster) {
+  private CompletableFuture<HttpReply> checkReadiness() {
     return cluster
         .metadata()
         .awaitReadBarrier()
-        .thenApply(_ -> HttpReply.ofText(200, "ready\n"))
+        .thenApply(
+            _ ->
+                isServing.getAsBoolean()
+                    ? HttpReply.ofText(200, "ready\n")
+                    : HttpReply.ofText(503, "not ready: starting or stopping\n"))
         .orTimeout(READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             _ -> {

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
+import io.yardmaster.server.ClientListener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,14 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     chunks.add(END_OF_INPUT);
+  }
+
+  /** A drain ends the input after the commands that have arrived, which are still answered. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ClientListener.Event.DRAIN) {
+      chunks.add(END_OF_INPUT);
+    }
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class MysqlServer implements AutoCloseable {
                     .start()));
   }
 
-  /** Closes the listener and every connection, which cancels their statements. */
+  /** Stops accepting, and lets the running statements finish. */
   @Override
   public void close() {
     listener.close();

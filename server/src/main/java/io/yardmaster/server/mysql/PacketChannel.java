@@ -85,6 +85,7 @@ final class PacketChannel implements AutoCloseable {
       return;
     }
     if (!lastWrite.awaitUninterruptibly(writeTimeout.toMillis()) || !lastWrite.isSuccess()) {
+      channel.close();
       throw new ConnectionClosedException("the client does not read");
     }
     lastWrite = channel.writeAndFlush(output);
@@ -94,6 +95,8 @@ final class PacketChannel implements AutoCloseable {
   @Override
   public void close() {
     releaseReservation();
+    // Closing discards what the socket has not taken yet.
+    lastWrite.awaitUninterruptibly(writeTimeout.toMillis());
     channel.close();
   }
 

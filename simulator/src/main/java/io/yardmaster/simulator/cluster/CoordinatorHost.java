@@ -74,7 +74,8 @@ public final class CoordinatorHost extends Host {
                 transport,
                 transport,
                 transport,
-                meters));
+                meters),
+            /* isServing= */ () -> true);
     services =
         new Services(
             process,

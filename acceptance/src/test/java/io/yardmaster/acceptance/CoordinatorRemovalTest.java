@@ -1,0 +1,154 @@
+package io.yardmaster.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** {@code ALTER SYSTEM DROP FOLLOWER} of a voter that is serving clients, which do not retry. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CoordinatorRemovalTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int ROW_COUNT = 200;
+
+  /** Its 40 MB exceed the socket buffers, so it runs until the client has read the result. */
+  private static final String LARGE_QUERY =
+      "SELECT lpad(a.id + b.id, 1000, '0') FROM freight.events a, freight.events b";
+
+  private TestCluster testCluster;
+  private LocalCluster cluster;
+  private Member voter;
+  private CoordinatorClient otherClient;
+  private String dropStatement;
+
+  @BeforeAll
+  void startCluster() {
+    testCluster = TestCluster.builder().setNodeCount(1).start();
+    cluster = testCluster.getCluster();
+    voter = cluster.getCoordinators().getLast();
+    otherClient = testCluster.getClient(0);
+    dropStatement = "ALTER SYSTEM DROP FOLLOWER '%s'".formatted(voter.address());
+    otherClient.executeSql("CREATE DATABASE freight");
+    otherClient.executeSql(
+        "CREATE TABLE freight.events (id INT) DISTRIBUTED BY HASH(id) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+    otherClient.sendStreamLoad(
+        "freight",
+        "events",
+        Map.of(),
+        IntStream.range(0, ROW_COUNT).mapToObj(String::valueOf).collect(Collectors.joining("\n")));
+  }
+
+  @AfterAll
+  void stopCluster() {
+    testCluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void keepsServingAfterRefusedDrop() {
+    assertThatThrownBy(() -> voter.client().executeSql(dropStatement))
+        .hasMessageContaining("connect to another coordinator");
+    cluster.getProcess(cluster.getCoordinators().get(1)).kill();
+    assertThatThrownBy(() -> otherClient.executeSql(dropStatement))
+        .hasMessageContaining("only 1 of the remaining 2 voters");
+
+    assertThat(countRows(voter.client())).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  @Order(2)
+  void finishesRunningLoadAndQueryAndThenExits() throws IOException, SQLException {
+    cluster.start();
+    otherClient.executeSql("ALTER SYSTEM TRANSFER MASTER TO '%s'".formatted(voter.address()));
+    try (Socket load = beginLoad(voter.client());
+        Connection connection = voter.client().openConnection();
+        Statement statement = connection.createStatement()) {
+      BufferedReader loadReplies =
+          new BufferedReader(new InputStreamReader(load.getInputStream(), UTF_8));
+      assertThat(loadReplies.readLine()).contains("100 Continue");
+      statement.setFetchSize(Integer.MIN_VALUE);
+      ResultSet rows = statement.executeQuery(LARGE_QUERY);
+
+      CompletableFuture<Void> drop =
+          CompletableFuture.runAsync(
+              () -> otherClient.executeSql(dropStatement), Thread::startVirtualThread);
+      Polling.requireWithin(
+          TIMEOUT,
+          voter + " to close its ports",
+          () -> !voter.client().fetchHealth().isAvailable());
+      load.getOutputStream().write('1');
+
+      assertThat(loadReplies.readAllAsString()).contains("\"Success\"");
+      int receivedCount = 0;
+      while (rows.next()) {
+        receivedCount++;
+      }
+      assertThat(receivedCount).isEqualTo(ROW_COUNT * ROW_COUNT);
+      drop.join();
+    }
+    Polling.requireWithin(
+        TIMEOUT, voter + " to exit", () -> !cluster.getProcess(voter).isRunning());
+    assertThat(otherClient.executeSql("SHOW FRONTENDS")).hasSize(2);
+    assertThat(countRows(otherClient)).isEqualTo(ROW_COUNT + 1);
+  }
+
+  @Test
+  @Order(3)
+  void startsLocalClusterWithoutWaitingForDroppedVoter() {
+    cluster.start();
+
+    assertThat(otherClient.executeSql("SHOW FRONTENDS")).hasSize(2);
+  }
+
+  /** Sends the head of a Stream Load whose body is one byte. */
+  private static Socket beginLoad(CoordinatorClient client) throws IOException {
+    Socket socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(),
+            HostAndPort.fromString(client.httpAddress()).getPort());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    String head =
+        String.join(
+            "\r\n",
+            "PUT /api/freight/events/_stream_load HTTP/1.1",
+            "Host: " + client.httpAddress(),
+            "Authorization: " + client.formatAuthorizationHeader(),
+            "Expect: 100-continue",
+            "Content-Length: 1",
+            "\r\n");
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static int countRows(CoordinatorClient client) {
+    return client.executeSql("SELECT id FROM freight.events").size();
+  }
+}

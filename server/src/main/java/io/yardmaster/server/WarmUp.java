@@ -1,0 +1,82 @@
+package io.yardmaster.server;
+
+import com.google.common.reflect.ClassPath;
+import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.PlannerWarmUp;
+import io.yardmaster.sql.SqlTextParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Does the work for which a starting coordinator's first clients would otherwise wait. See
+ * journal/coordinator-restart.md for what each step gains.
+ */
+final class WarmUp {
+  /** The packages that a load or a query runs through, apart from the planner's. */
+  private static final List<String> REQUEST_PACKAGES =
+      List.of(
+          "io.netty.handler.codec.http.Http",
+          "io.netty.handler.codec.http.Default",
+          "io.yardmaster.engine.",
+          "io.yardmaster.ingest.",
+          "io.yardmaster.master.",
+          "io.yardmaster.metadata.",
+          "io.yardmaster.protocol.",
+          "io.yardmaster.query.",
+          "io.yardmaster.server.",
+          "io.yardmaster.statement.");
+
+  private static final Executor NEW_THREAD =
+      task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
+  private static final Executor RETRY_DELAY =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
+  private final CompletableFuture<Void> plannerWarmUp;
+
+  /** Starts the step that needs no metadata, so that it overlaps with the journal's start. */
+  WarmUp() {
+    plannerWarmUp =
+        CompletableFuture.runAsync(
+            () -> PlannerWarmUp.planSampleQueries(new SqlTextParser()), NEW_THREAD);
+  }
+
+  /** Completes once the coordinator has caught up with a master and its code is loaded. */
+  CompletableFuture<?> runRemainingSteps(MetadataView metadata) {
+    return catchUp(metadata)
+        .thenCompose(
+            image ->
+                // A cluster without tables has no traffic to delay.
+                image.catalog().tables().isEmpty()
+                    ? CompletableFuture.completedFuture(image)
+                    : CompletableFuture.allOf(
+                            plannerWarmUp,
+                            CompletableFuture.runAsync(WarmUp::linkClasses, NEW_THREAD))
+                        .thenCompose(_ -> catchUp(metadata)));
+  }
+
+  private static CompletableFuture<MetadataImage> catchUp(MetadataView metadata) {
+    return metadata
+        .awaitReadBarrier()
+        .exceptionallyComposeAsync(_ -> catchUp(metadata), RETRY_DELAY);
+  }
+
+  /** Reflection links a class. Initializing it could deadlock with another thread's initializer. */
+  private static void linkClasses() {
+
+    try {
+      for (ClassPath.ClassInfo info :
+          ClassPath.from(WarmUp.class.getClassLoader()).getAllClasses()) {
+        if (REQUEST_PACKAGES.stream().anyMatch(info.getName()::startsWith)) {
+          var _ = info.load().getDeclaredConstructors();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
