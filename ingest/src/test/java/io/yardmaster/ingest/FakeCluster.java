@@ -51,6 +51,8 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   FakeCluster(int coordinatorCount, int nodeCount) {
     nodes = Stream.generate(() -> new FakeNode(loop)).limit(nodeCount).toList();
     master = new FakeMaster(loop, nodes);
+    new FakeThrottle(loop, nodes)
+        .start(new Endpoint(master.getImage().cluster().getMasterAddress()));
     for (int index = 0; index < coordinatorCount; index++) {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());

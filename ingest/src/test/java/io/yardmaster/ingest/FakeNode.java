@@ -3,7 +3,6 @@ package io.yardmaster.ingest;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
-import io.yardmaster.protocol.GetCountersReply;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
@@ -74,14 +73,7 @@ final class FakeNode {
     if (status != Status.OK) {
       return reply.build();
     }
-    if (request.hasGetCounters()) {
-      return reply
-          .setGetCounters(
-              GetCountersReply.newBuilder()
-                  .setPublishedRowsetCount(publishedCount)
-                  .setCompactedRowsetCount(compactedCount))
-          .build();
-    }
+
     WriteRowsRequest write = request.getWriteRows();
     writeListener.accept(write);
     WriteRowsReply.Builder results = WriteRowsReply.newBuilder();

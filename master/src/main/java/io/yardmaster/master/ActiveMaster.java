@@ -6,6 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.CatalogMaintenance;
 import io.yardmaster.master.catalog.CommandExecutor;
 import io.yardmaster.master.catalog.ReplicaCreator;
+import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.member.NodeOrders;
@@ -16,6 +17,8 @@ import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.ClusterStatus;
 import io.yardmaster.master.proto.CoordinatorStatus;
 import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.master.repair.ClusterSurveyor;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.repair.ReportReconciler;
@@ -37,6 +40,7 @@ final class ActiveMaster {
   private final Term term;
   private final NodeMonitor nodes;
   private final CoordinatorMonitor coordinators;
+  private final CompactionMonitor compaction;
   private final RepairScheduler repairs;
   private final ReportReconciler reports;
   private final TransactionManager transactions;
@@ -46,19 +50,22 @@ final class ActiveMaster {
     this.term = term;
     nodes = new NodeMonitor(term);
     coordinators = new CoordinatorMonitor(term, nodes);
+    compaction = new CompactionMonitor(term, nodes);
     ReplicaPlacer placer = new ReplicaPlacer(term, nodes);
     NodeOrders orders = new NodeOrders(term);
     repairs = new RepairScheduler(term, nodes, placer, orders);
     reports = new ReportReconciler(term, repairs, orders);
     transactions =
-        new TransactionManager(term, new Publisher(term, nodes, repairs, orders), repairs, orders);
+        new TransactionManager(
+            term, new Publisher(term, nodes, repairs, orders, compaction), repairs, orders);
     commands = new CommandExecutor(term, nodes, placer, new ReplicaCreator(term, repairs, orders));
 
     nodes.start(reports::requestReport);
     transactions.start();
     commands.start();
     coordinators.start();
-    new ClusterSurveyor(term, nodes, placer, repairs).start();
+    compaction.start();
+    new ClusterSurveyor(term, nodes, placer, repairs, compaction).start();
     new CatalogMaintenance(term, commands).start();
   }
 
@@ -117,6 +124,10 @@ final class ActiveMaster {
                 repairs.getStatus().toBuilder()
                     .addAllAlerts(Iterables.limit(term.getAlerts(), MAX_LISTED_ALERTS)))
             .build());
+  }
+
+  void exchangeThrottleStatus(ThrottleRequest request, CompletableFuture<ThrottleStatus> reply) {
+    reply.complete(compaction.exchangeStatus(request));
   }
 
   void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {

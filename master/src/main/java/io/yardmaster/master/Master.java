@@ -61,6 +61,7 @@ public final class Master implements LeadershipListener {
     master.register(MasterMethods.PROPOSE, ActiveMaster::propose);
     master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
     master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
+    master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
     master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
     environment.peerServer().registerReportHandler(master::acceptReport);
 

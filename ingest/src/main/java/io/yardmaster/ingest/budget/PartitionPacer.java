@@ -22,8 +22,10 @@ final class PartitionPacer {
   /** A node's max_rowset_count, once a refusal has revealed it, counts as at least this level. */
   private static final double LEVEL_AT_ROWSET_LIMIT = 200;
 
-  /** One slow replica of three affects the pace only as it nears the default rowset limit. */
-  private static final double SINGLE_REPLICA_WEIGHT = 0.2;
+  /**
+   * One saturated node of three sets the pace only if rebalancing has not relieved it for minutes.
+   */
+  private static final double SINGLE_REPLICA_WEIGHT = 0.25;
 
   /** Counts drop in steps, as merges end. The level follows slowly, which keeps the pace even. */
   private static final double LEVEL_DECAY_SECONDS = 4;

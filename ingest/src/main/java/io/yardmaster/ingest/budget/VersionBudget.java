@@ -7,8 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.transaction.RowsetObserver;
 import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MetadataView;
-import io.yardmaster.metadata.Partition;
+import io.yardmaster.master.compaction.CompactionThrottle;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -18,12 +17,10 @@ import java.util.Set;
 
 /**
  * Tells a group of loads when it may leave. Rule P6 has two limits, and each has its own feedback
- * loop: {@link PartitionPacer} for a replica's merge rate, {@link NodeThrottle} for a node's. While
- * compaction keeps up, neither delays anything.
+ * loop: {@link PartitionPacer} for a replica's merge rate, the master's {@link CompactionThrottle}
+ * for the nodes'. While compaction keeps up, neither delays anything.
  */
 public final class VersionBudget implements RowsetObserver {
-  /** The longest wait that either loop imposes. */
-  static final double MAX_INTERVAL_SECONDS = 4;
 
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
   private static final long EVIDENCE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -40,16 +37,15 @@ public final class VersionBudget implements RowsetObserver {
   /** On a saturated node, a load is alone if its partition was idle for this many intervals. */
   private static final int IDLE_INTERVAL_COUNT = 3;
 
-  private final MetadataView metadata;
   private final EventLoop loop;
-  private final SharedNodeBudgets nodeBudgets;
+  private final ThrottleClient throttle;
   private final Long2ObjectMap<PartitionPacer> pacers = new Long2ObjectLinkedOpenHashMap<>();
 
   public VersionBudget(ClusterContext cluster, EventLoop loop) {
     this.loop = loop;
-    metadata = cluster.metadata();
-    nodeBudgets = new SharedNodeBudgets(cluster, loop);
-    Gauge.builder("yardmaster.load.node.interval", nodeBudgets::getMaxIntervalSeconds)
+
+    throttle = new ThrottleClient(cluster);
+    Gauge.builder("yardmaster.load.node.interval", throttle::getIntervalSeconds)
         .baseUnit("seconds")
         .register(cluster.meterRegistry());
   }
@@ -60,7 +56,7 @@ public final class VersionBudget implements RowsetObserver {
       return;
     }
     if (pacers.isEmpty()) {
-      loop.schedule(UPDATE_INTERVAL, this::updateNodeBudgets);
+      loop.schedule(UPDATE_INTERVAL, this::updateThrottle);
     }
     long nowNanos = loop.nanoTime();
     pacers
@@ -90,9 +86,10 @@ public final class VersionBudget implements RowsetObserver {
       delaySeconds =
           Math.max(
               delaySeconds,
-              Math.min(pacer.getIntervalSeconds(), MAX_INTERVAL_SECONDS) - idleSeconds);
+              Math.min(pacer.getIntervalSeconds(), CompactionThrottle.MAX_INTERVAL_SECONDS)
+                  - idleSeconds);
       // Counting from the arrival saves versions, and does not lengthen the longest wait.
-      double nodeInterval = getNodeIntervalSeconds(partitionId);
+      double nodeInterval = throttle.getIntervalSeconds();
       if (idleSeconds < IDLE_INTERVAL_COUNT * nodeInterval) {
         delaySeconds = Math.max(delaySeconds, nodeInterval);
       }
@@ -100,28 +97,14 @@ public final class VersionBudget implements RowsetObserver {
     return (long) (delaySeconds * 1e9);
   }
 
-  private double getNodeIntervalSeconds(long partitionId) {
-    Partition partition =
-        nodeBudgets.getMaxIntervalSeconds() == 0
-            ? null
-            : metadata.getImage().partitions().get(partitionId);
-    double intervalSeconds = 0;
-    for (int slot = 0; partition != null && slot < partition.layout().getSlotCount(); slot++) {
-      intervalSeconds =
-          Math.max(
-              intervalSeconds, nodeBudgets.getIntervalSeconds(partition.layout().getNodeId(slot)));
-    }
-    return intervalSeconds;
-  }
-
-  private void updateNodeBudgets() {
+  private void updateThrottle() {
     long nowNanos = loop.nanoTime();
     pacers.values().removeIf(pacer -> pacer.expireReplicas(nowNanos));
     if (pacers.isEmpty()) {
-      nodeBudgets.clearBudgets();
+      throttle.clearStatus();
       return;
     }
-    loop.schedule(UPDATE_INTERVAL, this::updateNodeBudgets);
+    loop.schedule(UPDATE_INTERVAL, this::updateThrottle);
     Multiset<Long> starvingNodeIds = LinkedHashMultiset.create();
     for (PartitionPacer pacer : pacers.values()) {
       pacer
@@ -131,7 +114,7 @@ public final class VersionBudget implements RowsetObserver {
           .findStarvingNodeIds(LONG_MERGE_TIMEOUT, nowNanos - EVIDENCE_NANOS)
           .forEach(nodeId -> starvingNodeIds.add(nodeId, MIN_STARVED_PARTITIONS));
     }
-    nodeBudgets.exchangeBudgets(
+    throttle.exchangeStatus(
         Sets.filter(
             starvingNodeIds.elementSet(),
             id -> starvingNodeIds.count(id) >= MIN_STARVED_PARTITIONS));

@@ -6,6 +6,8 @@ import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.ClusterStatus;
 import io.yardmaster.master.proto.CoordinatorStatus;
 import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.rpc.RpcMethod;
@@ -26,6 +28,9 @@ public final class MasterMethods {
 
   public static final RpcMethod<AdminRequest, AdminReply> ADMINISTER =
       new RpcMethod<>("master.administer", AdminRequest.parser(), AdminReply.parser());
+
+  public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =
+      new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());
 
   private MasterMethods() {}
 }

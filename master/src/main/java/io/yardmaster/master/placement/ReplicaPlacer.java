@@ -179,10 +179,27 @@ public final class ReplicaPlacer {
     }
   }
 
-  public boolean isAboveWatermark(long nodeId) {
+  /**
+   * Lists the nodes that rebalancing may fill. If all are above the watermark, those in the lower
+   * half of the remaining range qualify, so that writes are still balanced.
+   */
+  public List<StorageNode> listMoveDestinations() {
+    List<StorageNode> belowWatermark = listCandidates(false);
+    return belowWatermark.isEmpty()
+        ? listCandidates(true).stream()
+            .filter(node -> !isFullerThan(node.getId(), (highWatermarkPercent + 100) / 2))
+            .toList()
+        : belowWatermark;
+  }
+
+  private boolean isAboveWatermark(long nodeId) {
+    return isFullerThan(nodeId, highWatermarkPercent);
+  }
+
+  private boolean isFullerThan(long nodeId, int percent) {
     NodeStatus status = nodes.getStatus(nodeId);
     return (status.getDiskTotalBytes() - status.getDiskAvailableBytes()) * 100
-        > status.getDiskTotalBytes() * highWatermarkPercent;
+        > status.getDiskTotalBytes() * percent;
   }
 
   /** Lists the nodes that may get replicas. */

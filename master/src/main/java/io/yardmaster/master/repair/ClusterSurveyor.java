@@ -1,5 +1,6 @@
 package io.yardmaster.master.repair;
 
+import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.MasterSettings;
@@ -36,13 +37,19 @@ public final class ClusterSurveyor {
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final RepairScheduler repairs;
+  private final CompactionMonitor compaction;
 
   public ClusterSurveyor(
-      Term term, NodeMonitor nodes, ReplicaPlacer placer, RepairScheduler repairs) {
+      Term term,
+      NodeMonitor nodes,
+      ReplicaPlacer placer,
+      RepairScheduler repairs,
+      CompactionMonitor compaction) {
     this.term = term;
     this.nodes = nodes;
     this.placer = placer;
     this.repairs = repairs;
+    this.compaction = compaction;
   }
 
   public void start() {
@@ -56,12 +63,13 @@ public final class ClusterSurveyor {
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isLeaving).toList());
     LongSet liveNodeIds =
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isAlive).toList());
-    Optional<Rebalancer> rebalancer =
+    Optional<Rebalancer.ClusterView> rebalancerView =
         Optional.of(
-                new Rebalancer(
+                new Rebalancer.ClusterView(
                     image,
                     placer.listCandidates(true),
-                    placer.listCandidates(false),
+                    placer.listMoveDestinations(),
+                    compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
             .filter(_ -> repairs.acceptsMoves());
     term.computeInBackground(
@@ -71,7 +79,7 @@ public final class ClusterSurveyor {
                 previousRates.update(image, startNanos),
                 liveNodeIds,
                 leavingNodeIds,
-                rebalancer),
+                rebalancerView),
         survey -> {
           placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
           dropDecommissionedNodes(survey.replicaCounts());
@@ -89,7 +97,7 @@ public final class ClusterSurveyor {
       WriteRates rates,
       LongSet liveNodeIds,
       LongSet leavingNodeIds,
-      Optional<Rebalancer> rebalancer) {
+      Optional<Rebalancer.ClusterView> rebalancerView) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
     NodeStates nodeStates = new NodeStates(liveNodeIds, leavingNodeIds);
     for (Partition partition : image.partitions().values()) {
@@ -104,7 +112,7 @@ public final class ClusterSurveyor {
         misplacedTablets,
         replicaCounts,
         rates,
-        rebalancer.map(planner -> planner.planMoves(rates)).orElse(List.of()));
+        rebalancerView.map(view -> Rebalancer.planMoves(view, rates)).orElse(List.of()));
   }
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {

@@ -1,106 +1,200 @@
 package io.yardmaster.master.repair;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides what to even out next: shared hosts and racks, then full disks, then write load, then
- * storage. Storage moves sample all partitions, so a new node gets its share of large and busy
- * ones.
- *
- * @param liveNodes the nodes that are alive and staying
- * @param destinations those of them that are below the disk watermark
+ * Plans one round of moves. Each move lowers one cost that sums, in descending order of weight,
+ * shared hosts and racks, full disks, uneven write load and uneven storage. So no move undoes
+ * another, and the rounds end. Safe off the event loop.
  */
-record Rebalancer(
-    MetadataImage image,
-    List<StorageNode> liveNodes,
-    List<StorageNode> destinations,
-    int groupSize) {
-  // Loads within these fractions of the mean are balanced. Write rates are the noisier measure.
-  private static final double WRITE_TOLERANCE = 0.1;
-  private static final double STORAGE_TOLERANCE = 0.04;
+final class Rebalancer {
+  private static final Logger logger = LoggerFactory.getLogger(Rebalancer.class);
+  private static final int MAX_MOVES_PER_ROUND = 512;
 
-  /** A node that gets fewer rowsets a second than this is not worth a clone. */
-  private static final double MIN_HOT_ROWSET_RATE = 20;
+  // A round looks at samples, so that its time does not grow with partitions times nodes.
+  private static final int SAMPLED_PARTITION_COUNT = 512;
+  private static final int SAMPLED_DESTINATION_COUNT = 16;
 
-  /** Versions a second. Moving a slower partition would mostly follow noise. */
+  private static final double SHARING_COST = 1e9;
+  private static final double FULL_DISK_COST = 1e6;
+
+  /** Above the rounding error of the costs. */
+  private static final double MIN_GAIN = 1e-9;
+
+  /** Versions a second. Moving a slower partition for its writes would mostly follow noise. */
   private static final double MIN_BUSY_RATE = 0.1;
 
-  /** Partitions that one round checks for shared hosts and racks. */
-  private static final int SAMPLED_PARTITION_COUNT = 256;
+  /** A group is split only if it takes more than this share of the writes that a node may have. */
+  private static final double MIN_SPLIT_SHARE = 0.5;
 
-  /** Safe off the event loop. */
-  List<Move> planMoves(WriteRates rates) {
-    if (destinations.isEmpty()) {
-      return List.of();
-    }
-    List<Move> separatingMoves = separateReplicas(rates.nanoTime());
-    if (!separatingMoves.isEmpty()) {
-      return separatingMoves;
-    }
-    List<Move> moves = balanceWrites(rates);
-    return moves.isEmpty() || destinations.size() < liveNodes.size()
-        ? balanceStorage(rates)
-        : moves;
+  /**
+   * What the master knew when the round began.
+   *
+   * @param liveNodes the nodes that are alive and staying
+   * @param destinations those of them that have room on their disks
+   */
+  record ClusterView(
+      MetadataImage image,
+      List<StorageNode> liveNodes,
+      List<StorageNode> destinations,
+      NodeCapacities capacities,
+      int groupSize) {}
+
+  private record Candidate(StorageNode source, StorageNode destination, double costChange) {}
+
+  private final ClusterView cluster;
+  private final WriteRates rates;
+  private final RandomGenerator random;
+  private final NodeLoads writeLoads;
+  private final List<NodeLoads> allLoads;
+  private final LongSet liveNodeIds = new LongOpenHashSet();
+
+  /** Disk usage shows a move only after the drop, so each gives away one group per round. */
+  private final LongSet fullNodeIds = new LongOpenHashSet();
+
+  private final List<Move> moves = new ArrayList<>();
+
+  private Rebalancer(ClusterView cluster, WriteRates rates) {
+    this.cluster = cluster;
+    this.rates = rates;
+    random = new SplittableRandom(rates.nanoTime());
+    MetadataImage image = cluster.image();
+    List<StorageNode> destinations = cluster.destinations();
+    writeLoads = NodeLoads.ofWrites(image, destinations, rates, cluster.capacities());
+    allLoads =
+        List.of(
+            writeLoads,
+            NodeLoads.ofReplicaCounts(image, destinations),
+            NodeLoads.ofRowCounts(image, destinations));
+    cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
+    fullNodeIds.addAll(liveNodeIds);
+    destinations.forEach(node -> fullNodeIds.remove(node.getId()));
   }
 
-  /** Replicas that were placed during an outage can share a host or rack needlessly. */
-  private List<Move> separateReplicas(long seed) {
-    return new MovePlanner(this, _ -> 1)
-        .planSeparations(shufflePartitions(seed).limit(SAMPLED_PARTITION_COUNT).toList());
-  }
-
-  private List<Move> balanceWrites(WriteRates rates) {
-    MovePlanner planner = new MovePlanner(this, rates::getRate);
-    double hotLoad = Math.max(MIN_HOT_ROWSET_RATE, planner.getMeanLoad() * (1 + WRITE_TOLERANCE));
-    return planner.getMaxLoad() > hotLoad
-        ? planner.planMoves(
-            shufflePartitions(rates.nanoTime())
-                .filter(partition -> rates.getRate(partition) >= MIN_BUSY_RATE)
-                .toList(),
-            hotLoad)
-        : List.of();
-  }
-
-  /** Replica count and size weigh equally, with loaded rows standing in for size. */
-  private List<Move> balanceStorage(WriteRates rates) {
-    Collection<Partition> partitions = image.partitions().values();
-    double meanTabletRowCount =
-        1
-            + partitions.stream().mapToDouble(Partition::rowCount).sum()
-                / Math.max(
-                    1,
-                    partitions.stream()
-                        .mapToInt(partition -> partition.layout().getBucketCount())
-                        .sum());
-    MovePlanner planner =
-        new MovePlanner(
-            this,
-            partition ->
-                1
-                    + partition.rowCount()
-                        / meanTabletRowCount
-                        / partition.layout().getBucketCount());
-    double meanLoad = planner.getMeanLoad();
-    boolean isBalanced =
-        destinations.size() == liveNodes.size()
-            && planner.getMaxLoad() <= meanLoad * (1 + STORAGE_TOLERANCE)
-            && planner.getMinLoad() >= meanLoad * (1 - STORAGE_TOLERANCE);
-    return isBalanced
+  static List<Move> planMoves(ClusterView cluster, WriteRates rates) {
+    return cluster.destinations().isEmpty()
         ? List.of()
-        : planner.planMoves(shufflePartitions(rates.nanoTime()).toList(), meanLoad);
+        : new Rebalancer(cluster, rates).planRound();
   }
 
-  private Stream<Partition> shufflePartitions(long seed) {
-    List<Partition> partitions = new ArrayList<>(image.partitions().values());
-    Collections.shuffle(partitions, new SplittableRandom(seed));
-    return partitions.stream().filter(Partition::created);
+  private List<Move> planRound() {
+    Iterator<Partition> partitions = samplePartitions().iterator();
+    while (partitions.hasNext() && moves.size() < MAX_MOVES_PER_ROUND) {
+      for (TabletGroup group :
+          TabletGroup.listGroups(cluster.image(), partitions.next(), cluster.groupSize())) {
+        if (group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))
+            && !tryMove(group)
+            && isSplittable(group)) {
+          tryMove(group.getFirstHalf());
+        }
+      }
+    }
+    if (!moves.isEmpty()) {
+      logger.info("Rebalancing moves replicaCount={}", moves.size());
+    }
+    return moves;
+  }
+
+  /** Returns the busy partitions if writes are being balanced, and then a sample of all. */
+  private Collection<Partition> samplePartitions() {
+    List<Partition> partitions =
+        cluster.image().partitions().values().stream()
+            .filter(Partition::created)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(partitions, random);
+    Map<Long, Partition> sample = new LinkedHashMap<>();
+    Stream.concat(
+            partitions.stream()
+                .filter(
+                    partition ->
+                        cluster.capacities().isKnown()
+                            && rates.getRate(partition) >= MIN_BUSY_RATE),
+            partitions.stream().limit(SAMPLED_PARTITION_COUNT))
+        .forEach(partition -> sample.put(partition.id(), partition));
+    return sample.values();
+  }
+
+  private boolean isSplittable(TabletGroup group) {
+    return group.holders().stream()
+        .anyMatch(
+            node ->
+                writeLoads.getShare(node, group.partition(), group.buckets().size())
+                    > MIN_SPLIT_SHARE);
+  }
+
+  /** Replaces one holder of {@code group} if that lowers the cost, and returns whether it did. */
+  @CanIgnoreReturnValue
+  private boolean tryMove(TabletGroup group) {
+    Optional<Candidate> best =
+        sampleDestinations()
+            .filter(
+                destination ->
+                    group.holders().stream()
+                        .noneMatch(holder -> holder.getId() == destination.getId()))
+            .flatMap(
+                destination ->
+                    group.holders().stream()
+                        .map(source -> evaluateMove(group, source, destination)))
+            .min(
+                Comparator.comparingDouble(Candidate::costChange)
+                    .thenComparingDouble(candidate -> writeLoads.getLevel(candidate.destination())))
+            .filter(candidate -> candidate.costChange() < -MIN_GAIN);
+    best.ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
+    return best.isPresent();
+  }
+
+  private Stream<StorageNode> sampleDestinations() {
+    List<StorageNode> nodes = cluster.destinations();
+    return nodes.size() <= SAMPLED_DESTINATION_COUNT
+        ? nodes.stream()
+        : random.ints(SAMPLED_DESTINATION_COUNT, 0, nodes.size()).mapToObj(nodes::get);
+  }
+
+  private Candidate evaluateMove(TabletGroup group, StorageNode source, StorageNode destination) {
+    int replicaCount = group.buckets().size();
+    double costChange =
+        SHARING_COST
+                * (group.getSharingPenalty(source, destination)
+                    - group.getSharingPenalty(source, source))
+            - (fullNodeIds.contains(source.getId()) ? FULL_DISK_COST : 0);
+    for (NodeLoads loads : allLoads) {
+      costChange +=
+          loads.getCostChange(source, group.partition(), -replicaCount)
+              + loads.getCostChange(destination, group.partition(), replicaCount);
+    }
+    return new Candidate(source, destination, costChange);
+  }
+
+  private void addMoves(TabletGroup group, StorageNode source, StorageNode destination) {
+    fullNodeIds.remove(source.getId());
+    for (NodeLoads loads : allLoads) {
+      loads.addReplicas(source, group.partition(), -group.buckets().size());
+      loads.addReplicas(destination, group.partition(), group.buckets().size());
+    }
+    for (int bucket : group.buckets()) {
+      moves.add(
+          new Move(new TabletKey(group.partition().id(), bucket), source.getId(), destination));
+    }
   }
 }

@@ -28,7 +28,7 @@ public final class MasterSettings {
   public static final Setting<Integer> MAX_CONCURRENT_MOVES =
       Setting.ofInt(
           "max_concurrent_moves",
-          8,
+          32,
           0,
           "Tablets that rebalancing moves at the same time. 0 turns rebalancing off.");
   public static final Setting<Integer> PLACEMENT_GROUP_SIZE =

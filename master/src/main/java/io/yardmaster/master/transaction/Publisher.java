@@ -2,6 +2,7 @@ package io.yardmaster.master.transaction;
 
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Timer;
+import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.member.NodeOrders;
 import io.yardmaster.master.repair.RepairScheduler;
@@ -53,6 +54,7 @@ public final class Publisher {
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
   private final NodeOrders orders;
+  private final CompactionMonitor compaction;
   private final PublishSender sender;
   private final VisibilityWaiters waiters;
   private final Timer publishTimer;
@@ -61,11 +63,17 @@ public final class Publisher {
   private final Long2ObjectMap<Publication> publicationsByTxnId = new Long2ObjectOpenHashMap<>();
   private final Map<VersionKey, Publication> publicationsByVersion = new HashMap<>();
 
-  public Publisher(Term term, NodeMonitor nodes, RepairScheduler repairs, NodeOrders orders) {
+  public Publisher(
+      Term term,
+      NodeMonitor nodes,
+      RepairScheduler repairs,
+      NodeOrders orders,
+      CompactionMonitor compaction) {
     this.term = term;
     this.nodes = nodes;
     this.repairs = repairs;
     this.orders = orders;
+    this.compaction = compaction;
     waiters = new VisibilityWaiters(term);
     publishTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
     sender = new PublishSender(term, orders, this::handleReply);
@@ -195,7 +203,11 @@ public final class Publisher {
     publishTimer.record(term.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
     for (PartitionWrite write : transaction.getPartitionsList()) {
       Partition partition = publication.findPartition(write);
-      for (int slot = 0; partition != null && slot < partition.layout().getSlotCount(); slot++) {
+      if (partition == null) {
+        continue;
+      }
+      compaction.countPublishedRowsets(partition.layout().getSlotCount());
+      for (int slot = 0; slot < partition.layout().getSlotCount(); slot++) {
         orders.raiseCompactionLimit(partition.layout().getNodeId(slot), partition);
       }
     }

@@ -2,6 +2,7 @@ package io.yardmaster.master.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -12,6 +13,7 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.pcollections.TreePMap;
 
 class RebalancerTest {
   private static final int BUCKET_COUNT = 4;
+  private static final NodeCapacities CAPACITIES = new NodeCapacities(40, Map.of());
 
   @Test
   void fillsNewNodesEvenlyAndThenStops() {
@@ -27,9 +30,9 @@ class RebalancerTest {
 
     MetadataImage balanced = rebalance(image, 6, new WriteRates(image, 0));
 
-    assertThat(ReplicaPlacer.countReplicas(balanced).values().toIntArray())
+    assertThat(List.copyOf(ReplicaPlacer.countReplicas(balanced).values()))
         .hasSize(6)
-        .containsOnly(120);
+        .allSatisfy(count -> assertThat(count).isBetween(114, 126));
     assertThat(balanced.partitions().values())
         .allSatisfy(
             partition ->
@@ -84,8 +87,10 @@ class RebalancerTest {
 
   private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
-    return new Rebalancer(image, nodes, nodes.subList(0, destinationCount), BUCKET_COUNT)
-        .planMoves(rates);
+    return Rebalancer.planMoves(
+        new Rebalancer.ClusterView(
+            image, nodes, nodes.subList(0, destinationCount), CAPACITIES, BUCKET_COUNT),
+        rates);
   }
 
   private static MetadataImage rebalance(
