@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits small loads in groups. There is no fixed window: a group leaves as soon as its partitions
- * have no earlier group in flight and the {@link VersionBudget} allows a version.
+ * have no earlier group in flight, the {@link VersionBudget} allows a version, and the {@link
+ * ConcurrencyLimit} has a slot.
  */
 public final class GroupCommitter implements LoadCommitter {
   /** A waiting group is looked at again this often, because budgets change and deadlines pass. */
@@ -39,6 +40,7 @@ public final class GroupCommitter implements LoadCommitter {
 
   private final TransactionContext context;
   private final VersionBudget budget;
+  private final ConcurrencyLimit concurrency;
   private final Duration maxQueueDelay;
   private final DistributionSummary groupSizes;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
@@ -49,6 +51,9 @@ public final class GroupCommitter implements LoadCommitter {
   public GroupCommitter(TransactionContext context, VersionBudget budget) {
     this.context = context;
     this.budget = budget;
+    concurrency =
+        new ConcurrencyLimit(
+            context.cluster().settings().get(IngestSettings.MAX_CONCURRENT_LOAD_GROUPS));
     maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
     groupSizes = context.cluster().meterRegistry().summary("yardmaster.load.group.size");
   }
@@ -109,10 +114,14 @@ public final class GroupCommitter implements LoadCommitter {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
       long remainingNanos =
           budget.getDelayNanos(group.getPartitionIds(), arrivalNanos) - (nowNanos - arrivalNanos);
+      if (remainingNanos <= 0 && !concurrency.requestSlot(tableId, nowNanos)) {
+        remainingNanos = ConcurrencyLimit.MAX_WAIT_NANOS - (nowNanos - arrivalNanos);
+      }
       if (remainingNanos > 0) {
         nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
       } else {
         queue.startGroup(group);
+        concurrency.takeSlot(group, nowNanos);
         commitGroup(group)
             .whenCompleteAsync(
                 (decision, failure) -> finishGroup(group, nowNanos, decision, failure),
@@ -147,6 +156,12 @@ public final class GroupCommitter implements LoadCommitter {
     TableQueue queue = getQueue(group.getSchema().tableId());
     queue.finishGroup(group);
     queue.returnLoads(retries);
+    Optional<CompletableFuture<LoadResult>> visibility =
+        thrown == null ? decision.findSharedResult() : Optional.empty();
+    visibility
+        .orElse(CompletableFuture.completedFuture(null))
+        .whenCompleteAsync(
+            (_, _) -> concurrency.releaseSlot(group, this::startDueGroups), context.loop());
     startDueGroups(group.getSchema().tableId());
   }
 
