@@ -15,8 +15,13 @@ import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,6 +65,9 @@ record RecycleReplay(Draft draft) {
         ErrorCode.CONFLICT,
         "The partitions of table '%s' changed concurrently",
         table.name());
+    if (!command.getForce()) {
+      requireNoPrecommit(table, entries);
+    }
     for (int index = 0; index < entries.size(); index++) {
       Partition partition = draft.getPartition(entries.get(index).id());
       dropPartition(partition, command.getForce());
@@ -113,6 +121,24 @@ record RecycleReplay(Draft draft) {
     draft.catalog = draft.catalog.withRecycleBin(draft.catalog.recycleBin().plus(id, object));
   }
 
+  /** Its commit can no longer be refused (S4), and would acknowledge rows that no query sees. */
+  private void requireNoPrecommit(Table table, List<PartitionIndex.Entry> entries) {
+    Set<Long> partitionIds =
+        entries.stream().map(PartitionIndex.Entry::id).collect(Collectors.toSet());
+    for (UnfinishedTransaction transaction : draft.transactions.values()) {
+      TransactionStatus status = transaction.getStatus();
+      require(
+          status.getState() != TransactionState.PRECOMMITTED
+              || status.getPartitionsList().stream()
+                  .noneMatch(write -> partitionIds.contains(write.getPartitionId())),
+          ErrorCode.INVALID_TRANSACTION_STATE,
+          "Cannot truncate table '%s': txnId=%d with label=%s is pre-committed. Retry after its commit or abort, or add FORCE to discard its rows too",
+          table.name(),
+          status.getTxnId(),
+          status.getFirstLabel());
+    }
+  }
+
   private void dropPartition(Partition partition, boolean force) {
     new PartitionReplay(draft).unlinkPartition(partition);
     discardObject(RecycledObject.Kind.PARTITION, partition.id(), force);
@@ -126,7 +152,7 @@ record RecycleReplay(Draft draft) {
         .findByName(name)
         .map(entry -> draft.getPartition(entry.id()))
         .filter(replacement -> !hasLoads(replacement))
-        .ifPresent(replacement -> dropPartition(replacement, false));
+        .ifPresent(replacement -> dropPartition(replacement, /* force= */ false));
     new PartitionReplay(draft).linkPartition(partition, name);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -115,10 +116,26 @@ class TransactionReplayTest extends ReplayTestBase {
   }
 
   @Test
+  void truncatesPartitionOfPrecommitOnlyByForce() {
+    long txnId = commit(newCommit("a", 1, 2).setPrecommitTimeoutMillis(1)).getTxnId();
+
+    assertThat(truncatePartition("p10", /* force= */ false).getErrorMessage())
+        .contains("txnId=" + txnId);
+    assertThat(truncatePartition("p20", /* force= */ false).getErrorCode()).isEmpty();
+    assertThat(truncatePartition("p10", /* force= */ true).getErrorCode()).isEmpty();
+  }
+
+  @Test
   void keepsPrecommitAfterItsIdBlockCloses() {
     long txnId = commit(newCommit("a", 1, 2).setPrecommitTimeoutMillis(1)).getTxnId();
     openIdBlock();
 
     assertThat(commitPrecommitted(txnId).getPartitions(0).getVersion()).isEqualTo(2);
+  }
+
+  private Outcome truncatePartition(String name, boolean force) {
+    Command.Builder command = Command.newBuilder();
+    command.getTruncateBuilder().setTableId(tableId).addPartitionNames(name).setForce(force);
+    return execute(command, 1);
   }
 }
