@@ -1,5 +1,6 @@
 package io.yardmaster.master.catalog;
 
+import com.google.common.collect.Sets;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
@@ -19,10 +20,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Purges expired objects from the recycle bin, and adds and drops dynamic partitions. */
 public final class CatalogMaintenance {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private record Change(Table table, Command command) {
+    String getAlertKey() {
+      return "dynamic partitions %d %s".formatted(table.id(), command.getKindCase());
+    }
+  }
 
   private final Term term;
   private final CommandExecutor commands;
@@ -31,6 +40,8 @@ public final class CatalogMaintenance {
 
   /** The retention restarts with each master, so that no skewed clock can shorten it. */
   private final Map<RecycledObject, Long> firstSeenNanos = new HashMap<>();
+
+  private final Set<String> raisedAlertKeys = new HashSet<>();
 
   public CatalogMaintenance(Term term, CommandExecutor commands) {
     this.term = term;
@@ -58,11 +69,8 @@ public final class CatalogMaintenance {
   private void updateDynamicPartitions() {
     Catalog catalog = term.getImage().catalog();
     Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
-    term.computeInBackground(
-        () -> planChanges(catalog, now), changes -> changes.forEach(this::executeChange));
+    term.computeInBackground(() -> planChanges(catalog, now), this::executeChanges);
   }
-
-  private record Change(Table table, Command command) {}
 
   private List<Change> planChanges(Catalog catalog, Instant now) {
     List<Change> changes = new ArrayList<>();
@@ -76,16 +84,22 @@ public final class CatalogMaintenance {
     return changes;
   }
 
+  /** An alert ends when its change is no longer needed: it succeeded, or the table has changed. */
+  private void executeChanges(List<Change> changes) {
+    Set<String> plannedKeys = changes.stream().map(Change::getAlertKey).collect(Collectors.toSet());
+    Sets.difference(raisedAlertKeys, plannedKeys).forEach(term::clearAlert);
+    raisedAlertKeys.retainAll(plannedKeys);
+    changes.forEach(this::executeChange);
+  }
+
   private void executeChange(Change change) {
-    String alertKey = "dynamic partitions " + change.table().id();
     commands.executeCommand(
         CommandRecord.newBuilder().setCommand(change.command()).build(),
         outcome -> {
-          if (Term.isAccepted(outcome)) {
-            term.clearAlert(alertKey);
-          } else {
+          if (!Term.isAccepted(outcome)) {
+            raisedAlertKeys.add(change.getAlertKey());
             term.raiseAlert(
-                alertKey,
+                change.getAlertKey(),
                 "Cannot update the dynamic partitions of table '%s': %s"
                     .formatted(change.table().name(), outcome.getErrorMessage()));
           }
