@@ -41,7 +41,7 @@ public final class FaultyNetwork implements AutoCloseable {
 
   /** One direction of a connection that {@code client} opened to {@code server}. */
   private record Flow(Member client, Member server, boolean towardServer) {
-    boolean leads(Collection<Member> senders, Collection<Member> receivers) {
+    boolean connects(Collection<Member> senders, Collection<Member> receivers) {
       return !client.equals(server)
           && senders.contains(towardServer ? client : server)
           && receivers.contains(towardServer ? server : client);
@@ -68,12 +68,12 @@ public final class FaultyNetwork implements AutoCloseable {
   }
 
   public Fault blockOneWay(Collection<Member> senders, Collection<Member> receivers) {
-    return addRule(flow -> flow.leads(senders, receivers), FOREVER);
+    return addRule(flow -> flow.connects(senders, receivers), FOREVER);
   }
 
   /** Holds the calls that {@code clients} make, but not their replies to {@code servers}. */
   public Fault blockCalls(Collection<Member> clients, Collection<Member> servers) {
-    return addRule(flow -> flow.towardServer() && flow.leads(clients, servers), FOREVER);
+    return addRule(flow -> flow.towardServer() && flow.connects(clients, servers), FOREVER);
   }
 
   public Fault blockBothWays(Collection<Member> side, Collection<Member> otherSide) {
@@ -82,7 +82,7 @@ public final class FaultyNetwork implements AutoCloseable {
 
   public Fault delayBothWays(
       Collection<Member> side, Collection<Member> otherSide, Duration delay) {
-    return addRule(flow -> flow.leads(side, otherSide) || flow.leads(otherSide, side), delay);
+    return addRule(flow -> flow.connects(side, otherSide) || flow.connects(otherSide, side), delay);
   }
 
   /** Interrupting a virtual thread closes the socket on which it waits. */

@@ -7,6 +7,7 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Status;
+import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.Violation;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class FencingCheck {
 
   private static final Duration QUIET_DURATION = Duration.ofSeconds(2);
 
-  /** {@code refusedOrders} counts the orders that got {@code STALE_EPOCH}, by method */
+  /** {@code refusedOrders} counts the orders that got {@code STALE_EPOCH}, by method. */
   public record Result(Map<String, Long> refusedOrders, List<Violation> violations) {}
 
   /**
@@ -78,23 +79,34 @@ public final class FencingCheck {
   }
 
   /** The new master may be moving replicas, so its orders are held back during the comparison. */
-  private Result deliverOnlyStaleOrders(Member oldMaster, List<Fault> obstacles) {
+  private Result deliverOnlyStaleOrders(Member oldMaster, List<Fault> faults) {
     List<Member> others =
         cluster.getCoordinators().stream().filter(member -> !member.equals(oldMaster)).toList();
     try (Fault _ = network.blockOneWay(others, cluster.getNodes())) {
-      // Lets the orders and clones that have already reached the nodes finish.
+      // Lets the orders that have already reached the nodes finish. A clone can take longer.
       Polling.sleep(QUIET_DURATION);
-      return deliverStaleOrders(obstacles);
+      Polling.requireWithin(
+          TIMEOUT,
+          "the new master's clones to end",
+          () -> others.stream().allMatch(FencingCheck::reportsNoClones));
+      return deliverStaleOrders(faults);
     }
   }
 
-  private Result deliverStaleOrders(List<Fault> obstacles) {
+  /** A count that is too low could only cause a false violation, and cannot hide a real one. */
+  private static boolean reportsNoClones(Member coordinator) {
+    return MetricsPage.fetch(coordinator.client(), TIMEOUT)
+        .filter(page -> page.sumValues("yardmaster_cluster_repair_running_clones") == 0)
+        .isPresent();
+  }
+
+  private Result deliverStaleOrders(List<Fault> faults) {
     Map<Member, NodeState> earlierStates =
         cluster.getNodes().stream()
             .collect(Collectors.toMap(node -> node, FencingCheck::readState));
     Map<String, Long> earlierRefusals = countRefusals();
 
-    obstacles.forEach(Fault::close);
+    faults.forEach(Fault::close);
     Polling.requireWithin(
         TIMEOUT, "a node to refuse the old master", () -> !countRefusals().equals(earlierRefusals));
     Polling.sleep(QUIET_DURATION);

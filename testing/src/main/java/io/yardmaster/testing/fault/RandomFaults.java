@@ -113,30 +113,39 @@ public final class RandomFaults {
   }
 
   private Fault injectFault(FaultKind kind, Member member, RandomGenerator random) {
-    if (kind == FaultKind.FILL_DISK) {
-      damagedMembers.putIfAbsent(member, kind);
-    } else if (kind == FaultKind.CORRUPT_DISK) {
-      damagedMembers.put(member, kind);
-    }
-    List<Member> victim = List.of(member);
+    recordDamage(kind, member);
+    List<Member> target = List.of(member);
     return switch (kind) {
       case KILL -> injector.killMember(member);
       case PAUSE -> injector.pauseMember(member);
       case SLOW_PROCESS -> injector.slowMember(member);
-      case ISOLATE -> network.blockBothWays(victim, cluster.getMembers());
-      case CUT_FROM_COORDINATORS -> network.blockBothWays(victim, cluster.getCoordinators());
-      case CUT_FROM_NODES -> network.blockBothWays(victim, cluster.getNodes());
-      case BLOCK_OUTBOUND -> network.blockOneWay(victim, cluster.getMembers());
-      case BLOCK_INBOUND -> network.blockOneWay(cluster.getMembers(), victim);
+      case ISOLATE -> network.blockBothWays(target, cluster.getMembers());
+      case CUT_FROM_COORDINATORS -> network.blockBothWays(target, cluster.getCoordinators());
+      case CUT_FROM_NODES -> network.blockBothWays(target, cluster.getNodes());
+      case BLOCK_OUTBOUND -> network.blockOneWay(target, cluster.getMembers());
+      case BLOCK_INBOUND -> network.blockOneWay(cluster.getMembers(), target);
       case SLOW_LINKS ->
           network.delayBothWays(
-              victim, cluster.getMembers(), Duration.ofMillis(random.nextLong(20, 500)));
+              target, cluster.getMembers(), Duration.ofMillis(random.nextLong(20, 500)));
       case SKEW_CLOCK -> injector.skewClock(member, Duration.ofSeconds(random.nextLong(-600, 600)));
       case FILL_DISK -> injector.fillDisk(member);
       case WIPE_DISK -> injector.wipeDisk(member);
       case ROLL_BACK_DISK -> injector.rollBackDisk(member);
       case CORRUPT_DISK -> injector.corruptDisk(member, random);
     };
+  }
+
+  /**
+   * A full disk excuses the exit of one process, and corruption any exit until the disk is empty.
+   */
+  private void recordDamage(FaultKind kind, Member member) {
+    switch (kind) {
+      case FILL_DISK -> damagedMembers.putIfAbsent(member, kind);
+      case CORRUPT_DISK -> damagedMembers.put(member, kind);
+      case WIPE_DISK -> damagedMembers.remove(member);
+      case KILL, SKEW_CLOCK, ROLL_BACK_DISK -> damagedMembers.remove(member, FaultKind.FILL_DISK);
+      default -> {}
+    }
   }
 
   private void waitForRecovery(boolean needsRepair) {
