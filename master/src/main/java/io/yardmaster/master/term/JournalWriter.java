@@ -1,11 +1,11 @@
 package io.yardmaster.master.term;
 
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.replay.AppliedEntry;
-import io.yardmaster.metadata.replay.JournalReplay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ final class JournalWriter {
     while (!queue.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       JournalEntry.Builder entry =
           JournalEntry.newBuilder()
-              .setFormatVersion(JournalReplay.FORMAT_VERSION)
+              .setFormatVersion(MetadataFormat.VERSION)
               .setTimeMillis(environment.loop().currentTimeMillis());
       List<Proposal> batch = new ArrayList<>();
       int entryBytes = 0;

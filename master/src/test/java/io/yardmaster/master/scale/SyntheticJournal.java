@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -18,7 +19,6 @@ import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.Visible;
-import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.ReportTabletsRequest;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -173,7 +173,7 @@ public final class SyntheticJournal {
   public Outcome applyRecord(JournalRecord.Builder record) {
     JournalEntry entry =
         JournalEntry.newBuilder()
-            .setFormatVersion(JournalReplay.FORMAT_VERSION)
+            .setFormatVersion(MetadataFormat.VERSION)
             .addRecords(record)
             .build();
     long index = stateMachine.getImage().journalIndex() + 1;

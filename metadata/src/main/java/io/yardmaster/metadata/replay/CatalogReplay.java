@@ -84,7 +84,8 @@ record CatalogReplay(Draft draft) {
           ErrorCode.INVALID_ARGUMENT,
           "Cannot replace table '%s' with itself",
           table.name());
-      new RecycleReplay(draft).discardObject(RecycledObject.Kind.TABLE, table.id(), false);
+      new RecycleReplay(draft)
+          .discardObject(RecycledObject.Kind.TABLE, table.id(), /* force= */ false);
     } else {
       linkTable(table.withName(otherTable.name()));
     }

@@ -3,6 +3,7 @@ package io.yardmaster.metadata.replay;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
@@ -13,7 +14,6 @@ import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.ReplicaChange;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 
 /** Applies journal entries to an image and the history store. */
 public final class JournalReplay {
-  /** The version of journal entries, snapshots and the history store. */
-  public static final int FORMAT_VERSION = 1;
-
   private static final Logger logger = LoggerFactory.getLogger(JournalReplay.class);
 
   private JournalReplay() {}
@@ -37,9 +34,10 @@ public final class JournalReplay {
    */
   public static AppliedEntry applyEntry(
       MetadataImage image, KeyValueStore store, long index, long term, JournalEntry entry) {
-    checkFormatVersion(entry.getFormatVersion());
+    MetadataFormat.checkVersion(entry.getFormatVersion());
     VersionedStore versionedStore = new VersionedStore(store, image.journalIndex());
-    MetadataImage currentImage = new Draft(new History(versionedStore, image), index, 0).accept();
+    MetadataImage currentImage =
+        new Draft(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
     List<Outcome> outcomes = new ArrayList<>(entry.getRecordsCount());
     for (JournalRecord record : entry.getRecordsList()) {
       History history = new History(versionedStore, currentImage);
@@ -69,21 +67,12 @@ public final class JournalReplay {
   /** Returns whether replay would accept {@code change} as the next record. Changes nothing. */
   public static boolean isAcceptable(History history, ReplicaChange change) {
     try {
-      new ReplicaReplay(new Draft(history, history.image().journalIndex(), 0), change)
+      new ReplicaReplay(
+              new Draft(history, history.image().journalIndex(), /* timeMillis= */ 0), change)
           .applyChange();
       return true;
     } catch (YardmasterException e) {
       return false;
-    }
-  }
-
-  /** Throws unless this release can read data of {@code formatVersion}. */
-  public static void checkFormatVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
-      throw new UncheckedIOException(
-          new IOException(
-              "Cannot read metadata with formatVersion=%d: this release reads version %d"
-                  .formatted(formatVersion, FORMAT_VERSION)));
     }
   }
 
@@ -153,7 +142,7 @@ public final class JournalReplay {
         .build();
   }
 
-  private static YardmasterException createUnknownKindError() {
+  static YardmasterException createUnknownKindError() {
     return new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The journal record has no kind");
   }
 

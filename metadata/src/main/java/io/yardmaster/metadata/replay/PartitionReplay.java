@@ -75,10 +75,10 @@ record PartitionReplay(Draft draft) {
             tableId,
             definition.toBuilder().setBucketCount(tablets.size()).build(),
             new TabletLayout(draft.journalIndex, placement.getReplicationFactor(), tablets),
-            false,
+            /* created= */ false,
             Partition.INITIAL_VERSION,
             Partition.INITIAL_VERSION,
-            0),
+            /* rowCount= */ 0),
         definition.getName());
   }
 

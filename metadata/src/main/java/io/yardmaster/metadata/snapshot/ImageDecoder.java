@@ -6,6 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -19,7 +20,6 @@ import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.ViewDefinition;
-import io.yardmaster.metadata.replay.JournalReplay;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -40,7 +40,7 @@ public final class ImageDecoder {
   private PSortedMap<String, IdBlock> idBlocks;
 
   /** Starts from the contents of {@code base}. */
-  public ImageDecoder(MetadataImage base) {
+  private ImageDecoder(MetadataImage base) {
     journalIndex = base.journalIndex();
     cluster = base.cluster();
     nodes = base.nodes();
@@ -53,27 +53,27 @@ public final class ImageDecoder {
 
   /** Adds the contents of an image file to {@code base}, or throws {@code CORRUPT_DATA}. */
   public static MetadataImage parseImage(MetadataImage base, ByteString imageFile) {
-    ImageDecoder decoder = new ImageDecoder(base);
     try {
-      decoder.readEntries(imageFile.newInput());
+      return readImage(base, imageFile.newInput());
     } catch (IOException | UncheckedIOException e) {
       throw new YardmasterException(
           ErrorCode.CORRUPT_DATA, "Cannot parse the image: " + e.getMessage(), e);
     }
+  }
+
+  static MetadataImage readImage(MetadataImage base, InputStream imageFile) throws IOException {
+    ImageDecoder decoder = new ImageDecoder(base);
+    ImageEntry entry;
+    while ((entry = ImageEntry.parseDelimitedFrom(imageFile)) != null) {
+      decoder.addEntry(entry);
+    }
     return decoder.toImage();
   }
 
-  void readEntries(InputStream imageFile) throws IOException {
-    ImageEntry entry;
-    while ((entry = ImageEntry.parseDelimitedFrom(imageFile)) != null) {
-      addEntry(entry);
-    }
-  }
-
-  public void addEntry(ImageEntry entry) {
+  private void addEntry(ImageEntry entry) {
     switch (entry.getKindCase()) {
       case HEADER -> {
-        JournalReplay.checkFormatVersion(entry.getHeader().getFormatVersion());
+        MetadataFormat.checkVersion(entry.getHeader().getFormatVersion());
         journalIndex = entry.getHeader().getJournalIndex();
         cluster = entry.getHeader().getCluster();
       }
@@ -98,7 +98,7 @@ public final class ImageDecoder {
     }
   }
 
-  public MetadataImage toImage() {
+  private MetadataImage toImage() {
     return new MetadataImage(
         journalIndex, cluster, nodes, catalog, accounts, partitions, transactions, idBlocks);
   }

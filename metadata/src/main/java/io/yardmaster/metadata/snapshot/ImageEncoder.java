@@ -4,13 +4,13 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ImageEntry;
-import io.yardmaster.metadata.replay.JournalReplay;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -44,13 +44,13 @@ public final class ImageEncoder {
   }
 
   /** Returns the entries lazily, parents before children. */
-  public static Stream<ImageEntry> encodeImage(MetadataImage image) {
+  private static Stream<ImageEntry> encodeImage(MetadataImage image) {
     Catalog catalog = image.catalog();
     Map<Long, List<Partition>> partitionsByTable =
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
     ImageEntry.Header.Builder header =
         ImageEntry.Header.newBuilder()
-            .setFormatVersion(JournalReplay.FORMAT_VERSION)
+            .setFormatVersion(MetadataFormat.VERSION)
             .setJournalIndex(image.journalIndex())
             .setCluster(image.cluster());
     return Streams.concat(

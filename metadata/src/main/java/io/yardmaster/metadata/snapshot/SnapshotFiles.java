@@ -29,12 +29,11 @@ public final class SnapshotFiles {
 
   /** Restores {@code store}, and returns the snapshot's image. */
   public static MetadataImage readSnapshot(Path directory, KeyValueStore store) throws IOException {
-    ImageDecoder decoder = new ImageDecoder(MetadataImage.EMPTY);
     try (InputStream input =
         new BufferedInputStream(Files.newInputStream(directory.resolve(IMAGE_FILE)))) {
-      decoder.readEntries(input);
+      MetadataImage image = ImageDecoder.readImage(MetadataImage.EMPTY, input);
+      store.restoreCheckpoint(directory.resolve(HISTORY_DIRECTORY));
+      return image;
     }
-    store.restoreCheckpoint(directory.resolve(HISTORY_DIRECTORY));
-    return decoder.toImage();
   }
 }

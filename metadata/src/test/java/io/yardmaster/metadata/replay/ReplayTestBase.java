@@ -3,6 +3,7 @@ package io.yardmaster.metadata.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -80,7 +81,7 @@ abstract class ReplayTestBase {
   List<Outcome> applyAll(List<JournalRecord> records) {
     entries.add(
         JournalEntry.newBuilder()
-            .setFormatVersion(JournalReplay.FORMAT_VERSION)
+            .setFormatVersion(MetadataFormat.VERSION)
             .addAllRecords(records)
             .build());
     AppliedEntry applied =
