@@ -1,6 +1,5 @@
 package io.yardmaster.master.catalog;
 
-import com.google.common.collect.Sets;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
@@ -20,18 +19,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
 
 /** Purges expired objects from the recycle bin, and adds and drops dynamic partitions. */
 public final class CatalogMaintenance {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  private record Change(Table table, Command command) {
-    String getAlertKey() {
-      return "dynamic partitions %d %s".formatted(table.id(), command.getKindCase());
-    }
-  }
+  private record Change(Table table, Command command) {}
 
   private final Term term;
   private final CommandExecutor commands;
@@ -40,8 +34,6 @@ public final class CatalogMaintenance {
 
   /** The retention restarts with each master, so that no skewed clock can shorten it. */
   private final Map<RecycledObject, Long> firstSeenNanos = new HashMap<>();
-
-  private final Set<String> raisedAlertKeys = new HashSet<>();
 
   public CatalogMaintenance(Term term, CommandExecutor commands) {
     this.term = term;
@@ -69,7 +61,8 @@ public final class CatalogMaintenance {
   private void updateDynamicPartitions() {
     Catalog catalog = term.getImage().catalog();
     Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
-    term.computeInBackground(() -> planChanges(catalog, now), this::executeChanges);
+    term.computeInBackground(
+        () -> planChanges(catalog, now), changes -> changes.forEach(this::executeChange));
   }
 
   private List<Change> planChanges(Catalog catalog, Instant now) {
@@ -84,24 +77,18 @@ public final class CatalogMaintenance {
     return changes;
   }
 
-  /** An alert ends when its change is no longer needed: it succeeded, or the table has changed. */
-  private void executeChanges(List<Change> changes) {
-    Set<String> plannedKeys = changes.stream().map(Change::getAlertKey).collect(Collectors.toSet());
-    Sets.difference(raisedAlertKeys, plannedKeys).forEach(term::clearAlert);
-    raisedAlertKeys.retainAll(plannedKeys);
-    changes.forEach(this::executeChange);
-  }
-
+  /** The alert ends with any change to the table, and returns if the command is refused again. */
   private void executeChange(Change change) {
+    Table table = change.table();
     commands.executeCommand(
         CommandRecord.newBuilder().setCommand(change.command()).build(),
         outcome -> {
           if (!Term.isAccepted(outcome)) {
-            raisedAlertKeys.add(change.getAlertKey());
             term.raiseAlert(
-                change.getAlertKey(),
+                "dynamic partitions " + table.id(),
+                image -> image.catalog().findTable(table.id()).equals(Optional.of(table)),
                 "Cannot update the dynamic partitions of table '%s': %s"
-                    .formatted(change.table().name(), outcome.getErrorMessage()));
+                    .formatted(table.name(), outcome.getErrorMessage()));
           }
         });
   }
