@@ -36,8 +36,13 @@ public record Exporter(ClusterConnection cluster, Progress progress) {
       }
       writer.commitFile();
       progress.printStep(
-          "Wrote %,d partitions and %,d labels at journal index %d to %s",
-          image.partitions().size(), labelCount, image.journalIndex(), file);
+          "Wrote %,d partitions and %,d labels to %s, as of journal_index=%d, epoch=%d and master_address=%s",
+          image.partitions().size(),
+          labelCount,
+          file,
+          image.journalIndex(),
+          image.epoch(),
+          image.cluster().getMasterAddress());
     }
   }
 }

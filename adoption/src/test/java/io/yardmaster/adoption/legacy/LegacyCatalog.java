@@ -30,6 +30,10 @@ final class LegacyCatalog {
   long nextId = 9_000_000_000L;
   long nextTxnId = 1;
 
+  LegacyTable getTable(long id) {
+    return Iterables.find(tables, table -> table.id() == id);
+  }
+
   void writeManifest(Path file) throws IOException {
     ObjectMapper json = new ObjectMapper();
     try (Writer output = Files.newBufferedWriter(file)) {

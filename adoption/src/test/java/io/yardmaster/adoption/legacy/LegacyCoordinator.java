@@ -7,6 +7,7 @@ import io.yardmaster.adoption.legacy.LegacyTable.Replica;
 import io.yardmaster.adoption.legacy.LegacyTable.Tablet;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.FetchPageRequest;
+import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.PublishVersionsRequest;
@@ -44,7 +45,6 @@ import java.util.stream.Stream;
 public final class LegacyCoordinator implements AutoCloseable {
   public static final Predicate<LegacyNode> ALL_NODES = _ -> true;
 
-  private static final long EPOCH = 1_790_000_000_123L;
   private static final int REPLICATION_FACTOR = 3;
   private static final int MAJORITY = 2;
 
@@ -59,6 +59,8 @@ public final class LegacyCoordinator implements AutoCloseable {
 
   /** By replica id: the last {@code contiguous_version} in a reply. */
   private final Map<Long, Long> replicaVersions = new HashMap<>();
+
+  private volatile long epoch = 1_790_000_000_123L;
 
   public LegacyCoordinator(List<Integer> nodePorts, long seed) throws IOException {
     random = new Random(seed);
@@ -211,7 +213,9 @@ public final class LegacyCoordinator implements AutoCloseable {
         .partitions()
         .forEach(
             partition ->
-                partition.visibleVersion().set(transaction.versions().get(partition.id())));
+                partition
+                    .visibleVersion()
+                    .accumulateAndGet(transaction.versions().get(partition.id()), Math::max));
     catalog.unfinishedTransactions.remove(transaction.id());
     return true;
   }
@@ -270,6 +274,43 @@ public final class LegacyCoordinator implements AutoCloseable {
 
   public synchronized void exportManifest(Path file) throws IOException {
     catalog.writeManifest(file);
+  }
+
+  /**
+   * Takes the nodes back in {@code newEpoch}, and publishes the manifest's committed transactions.
+   */
+  public synchronized void importManifest(Path file, long newEpoch) throws IOException {
+    new LegacyImporter(catalog).readManifest(file);
+    epoch = newEpoch;
+    assertThat(sendHeartbeats()).isEqualTo(catalog.nodes.size());
+    replicaVersions.clear();
+    for (LegacyNode node : catalog.nodes) {
+      callNode(
+              node,
+              Request.newBuilder().setGetReplicas(GetReplicasRequest.newBuilder().setAll(true)))
+          .getGetReplicas()
+          .getReplicasList()
+          .forEach(
+              replica ->
+                  replicaVersions.put(replica.getReplicaId(), replica.getContiguousVersion()));
+    }
+    List<LegacyTransaction> committed =
+        catalog.unfinishedTransactions.values().stream()
+            .filter(transaction -> !transaction.versions().isEmpty())
+            .toList();
+    // The first pass closes the gaps, since txn_ids need not follow the order of versions.
+    committed.forEach(
+        transaction -> publishVersions(transaction, transaction.partitions(), ALL_NODES));
+    assertThat(committed)
+        .allMatch(transaction -> publishVersions(transaction, transaction.partitions(), ALL_NODES));
+  }
+
+  public synchronized LegacyTable getTable(long id) {
+    return catalog.getTable(id);
+  }
+
+  public synchronized Map<String, LegacyTransaction> getLabels() {
+    return Map.copyOf(catalog.labels);
   }
 
   @Override
@@ -353,7 +394,7 @@ public final class LegacyCoordinator implements AutoCloseable {
   }
 
   private Reply callNode(LegacyNode node, Request.Builder request) {
-    Reply reply = node.sendRequest(request.setClusterId(LegacyCatalog.CLUSTER_ID).setEpoch(EPOCH));
+    Reply reply = node.sendRequest(request.setClusterId(LegacyCatalog.CLUSTER_ID).setEpoch(epoch));
     if (reply.getStatus() == Status.STALE_EPOCH) {
       staleEpochCount.incrementAndGet();
     }
