@@ -171,6 +171,14 @@ class CutOverTest {
             "ERROR WRONG_ROUTING",
             editor -> getTablets(editor).add(getTablets(editor).remove(0))),
         describeEdit(
+            "one pair of swapped buckets",
+            "2 WRONG_ROUTING",
+            editor -> getTablets(editor).add(getTablets(editor).remove(2))),
+        describeEdit(
+            "a missing password",
+            "RISK EMPTY_PASSWORD",
+            editor -> editor.getLine("user", 0).remove("password_hash")),
+        describeEdit(
             "other bounds",
             "ERROR WRONG_ROUTING",
             editor -> editor.getLine("partition", 0).put("values", "LESS THAN ('0')")),
@@ -267,6 +275,9 @@ class CutOverTest {
         .hasSameSizeAs(tier.expectedRows.get("totals"));
     assertThatThrownBy(() -> analyst.executeSql("DROP TABLE freight.totals"))
         .hasMessageContaining("denied");
+    assertThat(exportManifest("users.jsonl"))
+        .contains("mysql_native_password.aes_gcm")
+        .doesNotContain("\"mysql_native_password\"");
   }
 
   @Test

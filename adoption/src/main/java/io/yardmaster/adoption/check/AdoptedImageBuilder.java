@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import io.yardmaster.adoption.tier.ProbeResult;
 import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -56,7 +57,8 @@ final class AdoptedImageBuilder {
     }
   }
 
-  MetadataImage buildImage(Catalog catalog, Iterable<StoredReplica> allReplicas) {
+  MetadataImage buildImage(
+      Catalog catalog, Accounts accounts, Iterable<StoredReplica> allReplicas) {
     PSortedMap<Long, Partition> partitions = TreePMap.empty();
     for (ObservedPartition observed : target.partitions().values()) {
       recordUncheckedReplicas(observed.partition());
@@ -74,7 +76,7 @@ final class AdoptedImageBuilder {
         buildClusterState(allReplicas),
         TreePMap.from(Maps.transformValues(nodes, StorageNode.Builder::build)),
         catalog,
-        manifest.accounts(),
+        accounts,
         partitions,
         transactions,
         TreePMap.empty());

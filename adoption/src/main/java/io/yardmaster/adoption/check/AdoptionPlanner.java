@@ -11,6 +11,7 @@ import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.ReplicaLister;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -18,6 +19,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.statement.security.CredentialCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,13 +41,16 @@ public final class AdoptionPlanner {
 
   private final StorageTier tier;
   private final Fence fence;
+  private final CredentialCodec credentialCodec;
   private final boolean recover;
   private final List<Finding> findings = new ArrayList<>();
 
   /** With {@code recover}, versions and placement come from the nodes. */
-  public AdoptionPlanner(StorageTier tier, Fence fence, boolean recover) {
+  public AdoptionPlanner(
+      StorageTier tier, Fence fence, CredentialCodec credentialCodec, boolean recover) {
     this.tier = tier;
     this.fence = fence;
+    this.credentialCodec = credentialCodec;
     this.recover = recover;
   }
 
@@ -75,11 +80,13 @@ public final class AdoptionPlanner {
       if (findings.stream().noneMatch(finding -> finding.kind() == Kind.WRONG_SCHEMA)) {
         findings.addAll(new RoutingCheck(tier).checkPartitions(target.partitions().values()));
       }
+      Accounts accounts =
+          new AccountCheck(credentialCodec, findings).checkAccounts(manifest.accounts());
       long labelCount = checkLabels(reader, target);
 
       MetadataImage image =
           new AdoptedImageBuilder(manifest, target, probe)
-              .buildImage(catalog, Iterables.concat(replicas.values()));
+              .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
       findings.sort(Comparator.comparing(Finding::kind));
       return new AdoptionPlan(reader.readDigest(), image, target, labelCount, findings);
     }

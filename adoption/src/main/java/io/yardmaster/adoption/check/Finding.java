@@ -25,12 +25,13 @@ public record Finding(Kind kind, String message) {
     DROPPED_PARTITION(Severity.RISK),
     TOO_FEW_REPLICAS(Severity.RISK),
     AMBIGUOUS_TRANSACTION(Severity.RISK),
+    UNSAMPLED_NODE(Severity.RISK),
+    EMPTY_PASSWORD(Severity.RISK),
     UNREACHED_NODE(Severity.NOTICE),
     NEEDS_REPAIR(Severity.NOTICE),
     UNLISTED_REPLICA(Severity.NOTICE),
     UNLISTED_TRANSACTION(Severity.NOTICE),
-    LOST_PRECOMMIT(Severity.NOTICE),
-    UNSAMPLED_NODE(Severity.NOTICE);
+    LOST_PRECOMMIT(Severity.NOTICE);
 
     private final Severity severity;
 

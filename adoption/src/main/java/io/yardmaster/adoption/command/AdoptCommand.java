@@ -113,7 +113,7 @@ public final class AdoptCommand implements Subcommand {
   void checkManifest(@Mixin ConfigOption config, @Mixin ManifestOptions options)
       throws IOException {
     try (ClusterConnection cluster = config.openConnection()) {
-      AdoptionPlan plan = options.planAdoption(cluster, createTier(cluster));
+      AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, createTier(cluster));
       reportFindings(plan.findings(), options.acceptedKinds, Integer.MAX_VALUE);
       printResult("Ready to adopt " + plan.describeContents());
     }
@@ -130,7 +130,7 @@ public final class AdoptCommand implements Subcommand {
         return;
       }
       StorageTier tier = createTier(cluster);
-      AdoptionPlan plan = options.planAdoption(cluster, tier);
+      AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, tier);
       reportFindings(plan.findings(), options.acceptedKinds, MAX_FINDINGS_PER_KIND_IN_RUN);
       Adoption adoption = new Adoption(cluster, tier, plan, options.manifestFile);
       if (options.recover) {

@@ -17,8 +17,12 @@ final class ConfigOption {
   Path configFile = Path.of("");
 
   ClusterConnection openConnection() {
+    return new ClusterConnection(loadSettings());
+  }
+
+  Settings loadSettings() {
     Settings settings = Settings.load(configFile);
     settings.validate(Coordinator.SETTINGS);
-    return new ClusterConnection(settings);
+    return settings;
   }
 }

@@ -7,7 +7,11 @@ import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.tier.Fence;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Secrets;
+import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.rpc.RpcSettings;
+import io.yardmaster.statement.security.CredentialCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,7 +49,8 @@ final class ManifestOptions {
       description = "Continues despite the findings of this kind, if they are marked RISK.")
   Set<Finding.Kind> acceptedKinds = new HashSet<>();
 
-  AdoptionPlan planAdoption(ClusterConnection cluster, StorageTier tier) throws IOException {
+  AdoptionPlan planAdoption(Settings settings, ClusterConnection cluster, StorageTier tier)
+      throws IOException {
     for (Finding.Kind kind : acceptedKinds) {
       if (kind.getSeverity() != Finding.Severity.RISK) {
         throw new YardmasterException(
@@ -53,7 +58,9 @@ final class ManifestOptions {
             "Invalid --accept=%s: only a RISK can be accepted".formatted(kind));
       }
     }
-    return new AdoptionPlanner(tier, new Fence(cluster.getAddresses()), recover)
+    CredentialCodec codec =
+        new CredentialCodec(Secrets.readSecret(settings, RpcSettings.CLUSTER_SECRET_FILE));
+    return new AdoptionPlanner(tier, new Fence(cluster.getAddresses()), codec, recover)
         .planAdoption(manifestFile, additionalAddresses);
   }
 }

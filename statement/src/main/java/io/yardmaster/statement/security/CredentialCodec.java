@@ -31,7 +31,7 @@ import javax.crypto.spec.SecretKeySpec;
  * fast hash nor which users share a password.
  */
 public final class CredentialCodec {
-  /** The key of Doris's unsalted hash in an adopted account, until its password is next set. */
+  /** The key of Doris's unsalted hash in an account that was read from a manifest. */
   public static final String IMPORTED_NATIVE_KEY = ScrambleScheme.NATIVE.getPluginName();
 
   /**
@@ -76,6 +76,20 @@ public final class CredentialCodec {
         createSaltedHash(verifier),
         getEncryptedKey(ScrambleScheme.NATIVE),
         encryptVerifier(verifier));
+  }
+
+  /**
+   * Encrypts the entry {@link #IMPORTED_NATIVE_KEY}, if there is one. It adds no PBKDF2 hash, which
+   * for thousands of users would prolong a cut-over by minutes.
+   */
+  public Map<String, ByteString> encryptImportedVerifier(Map<String, ByteString> credentials) {
+    Map<String, ByteString> encrypted = new TreeMap<>(credentials);
+    ByteString verifier = encrypted.remove(IMPORTED_NATIVE_KEY);
+    if (verifier != null) {
+      encrypted.put(
+          getEncryptedKey(ScrambleScheme.NATIVE), encryptVerifier(verifier.toByteArray()));
+    }
+    return encrypted;
   }
 
   /** Returns the verifiers, without those that were encrypted under another cluster secret. */
