@@ -17,4 +17,7 @@ public interface PeerClient {
    */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+  /** Opens the connection of each lane ahead of its first call, if it is closed. Only a hint. */
+  default void connectToPeer(String address) {}
 }

@@ -15,4 +15,7 @@ public interface StorageClient {
    *     future may complete on an I/O thread, so dependent actions must be short and never block.
    */
   CompletableFuture<Reply> call(String address, Lane lane, Request request, Duration timeout);
+
+  /** Opens the lane's connection ahead of the first call, if it is closed. Only a hint. */
+  default void connectToNode(String address, Lane lane) {}
 }

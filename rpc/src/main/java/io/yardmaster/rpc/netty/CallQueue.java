@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unanswered calls of one lane to one address, with their timeouts and their byte limit.
  *
- * <p>{@link #submitCall} is thread-safe; all else runs on one event loop. Callers only enqueue, and
- * the loop serializes whatever has gathered and sends it with one system call. A request is
- * serialized only while its call is unanswered, so its buffers may be reused after completion.
+ * <p>{@link #submitCall} and {@link #openConnection} are thread-safe; all else runs on one event
+ * loop. Callers only enqueue, and the loop serializes whatever has gathered and sends it with one
+ * system call. A request is serialized only while its call is unanswered, so its buffers may be
+ * reused after completion.
  *
  * @param <F> a reply frame
  */
@@ -49,17 +50,18 @@ final class CallQueue<F> implements ClientChannel.Listener {
   private final Map<Long, PendingCall<?>> sentCalls = new HashMap<>();
   private long lastCallId;
 
-  CallQueue(
-      String address,
-      ClientProtocol<F> protocol,
-      EventLoop eventLoop,
-      Duration deliveryTimeout,
-      long maxQueuedBytes) {
-    this.address = address;
+  CallQueue(Connector connector, ClientProtocol<F> protocol, long maxQueuedBytes) {
+    this.address = connector.address();
     this.protocol = protocol;
-    this.eventLoop = eventLoop;
+    this.eventLoop = connector.eventLoop();
     this.maxQueuedBytes = maxQueuedBytes;
-    this.clientChannel = new ClientChannel(address, protocol, eventLoop, deliveryTimeout, this);
+    this.clientChannel = new ClientChannel(connector, protocol, this);
+  }
+
+  void openConnection() {
+    if (clientChannel.isClosed() && !eventLoop.isShuttingDown()) {
+      eventLoop.execute(clientChannel::requestWrite);
+    }
   }
 
   <R> CompletableFuture<R> submitCall(Call<F, R> call, Duration timeout) {

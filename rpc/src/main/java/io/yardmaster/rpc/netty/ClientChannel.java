@@ -27,13 +27,11 @@ final class ClientChannel {
   /** For this long after a failed attempt, calls fail without a new one. */
   private static final Duration RECONNECT_BACKOFF = Duration.ofMillis(50);
 
-  private final String address;
+  private final Connector connector;
   private final ClientProtocol<?> protocol;
   private final EventLoop eventLoop;
-  private final Duration deliveryTimeout;
   private final Listener listener;
-
-  private @Nullable Attempt currentAttempt;
+  private volatile @Nullable Attempt currentAttempt;
   private String lastFailure = "";
   private boolean lastAttemptTimedOut;
   private long nextAttemptNanos = System.nanoTime();
@@ -49,17 +47,16 @@ final class ClientChannel {
     void onDisconnected(String cause);
   }
 
-  ClientChannel(
-      String address,
-      ClientProtocol<?> protocol,
-      EventLoop eventLoop,
-      Duration deliveryTimeout,
-      Listener listener) {
-    this.address = address;
+  ClientChannel(Connector connector, ClientProtocol<?> protocol, Listener listener) {
+    this.connector = connector;
     this.protocol = protocol;
-    this.eventLoop = eventLoop;
-    this.deliveryTimeout = deliveryTimeout;
+    this.eventLoop = connector.eventLoop();
     this.listener = listener;
+  }
+
+  /** Returns whether there is neither a connection nor an attempt at one. Thread-safe. */
+  boolean isClosed() {
+    return currentAttempt == null;
   }
 
   /** Leads to {@code onWritable} or {@code onDisconnected}, now or later. */
@@ -98,7 +95,7 @@ final class ClientChannel {
               notifyListener();
             });
       }
-      Thread.startVirtualThread(this::resolveAndConnect);
+      connector.connect(this, failure -> fail(failure.toString()));
     }
 
     private void scheduleWhileConnecting(Duration delay, Runnable task) {
@@ -110,20 +107,6 @@ final class ClientChannel {
           },
           delay.toNanos(),
           TimeUnit.NANOSECONDS);
-    }
-
-    /** Runs off the event loop, because name resolution blocks. */
-    private void resolveAndConnect() {
-      try {
-        Sockets.createClientBootstrap(eventLoop, deliveryTimeout)
-            .handler(this)
-            .connect(Sockets.resolveAddress(address))
-            .syncUninterruptibly();
-      } catch (IOException | RuntimeException e) {
-        if (!eventLoop.isShuttingDown()) {
-          eventLoop.execute(() -> fail(e.toString()));
-        }
-      }
     }
 
     void notifyListener() {
@@ -145,7 +128,7 @@ final class ClientChannel {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       Sockets.setMaxFrameBytes(context.pipeline(), Frames.MAX_HELLO_FRAME_BYTES);
-      handshake = protocol.startHandshake(context.channel(), address);
+      handshake = protocol.startHandshake(context.channel(), connector.address());
     }
 
     @Override

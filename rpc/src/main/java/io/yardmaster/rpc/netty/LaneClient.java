@@ -45,6 +45,10 @@ final class LaneClient<F> {
     return result;
   }
 
+  void openConnection(String address) {
+    queuesByAddress.computeIfAbsent(address, queueFactory).openConnection();
+  }
+
   /** Fails the calls that still wait for a connection. The event loops must have terminated. */
   void failRemainingCalls() {
     queuesByAddress.values().forEach(queue -> queue.onDisconnected("the transport is closed"));

@@ -33,6 +33,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -48,11 +50,18 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   private static final Duration LONG_DELIVERY_TIMEOUT = Duration.ofSeconds(15);
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int RESOLVER_THREAD_COUNT = 8;
 
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final EventLoopGroup raftEventLoops = Sockets.createEventLoops("rpc-raft", 1);
   private final EventLoopGroup heartbeatEventLoops = Sockets.createEventLoops("rpc-heartbeat", 1);
   private final EventLoopGroup sharedEventLoops;
+
+  /** Platform threads, because a virtual one would queue behind all client sessions. */
+  private final ExecutorService resolverExecutor =
+      Executors.newFixedThreadPool(
+          RESOLVER_THREAD_COUNT, Thread.ofPlatform().name("rpc-resolver-", 1).daemon().factory());
+
   private final Map<Lane, LaneClient<Frame>> storageLanes = new EnumMap<>(Lane.class);
   private final Map<PeerLane, LaneClient<PeerFrame>> peerLanes = new EnumMap<>(PeerLane.class);
   private final Credentials credentials;
@@ -120,6 +129,18 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   }
 
   @Override
+  public void connectToNode(String address, Lane lane) {
+    requireNonNull(storageLanes.get(lane)).openConnection(address);
+  }
+
+  @Override
+  public void connectToPeer(String address) {
+    if (!address.equals(ownAddress)) {
+      peerLanes.values().forEach(lane -> lane.openConnection(address));
+    }
+  }
+
+  @Override
   public <Q extends MessageLite, R extends MessageLite> void register(
       RpcMethod<Q, R> method, Handler<Q, R> handler) {
     handlers.register(method, handler);
@@ -138,6 +159,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
           .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .awaitUninterruptibly();
     }
+    resolverExecutor.shutdownNow();
     storageLanes.values().forEach(LaneClient::failRemainingCalls);
     peerLanes.values().forEach(LaneClient::failRemainingCalls);
   }
@@ -167,19 +189,23 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   private CallQueue<Frame> createStorageQueue(String address, Lane lane) {
     boolean heartbeat = lane == Lane.HEARTBEAT;
     return new CallQueue<>(
-        address,
+        new Connector(
+            address,
+            (heartbeat ? heartbeatEventLoops : sharedEventLoops).next(),
+            resolverExecutor,
+            heartbeat ? SHORT_DELIVERY_TIMEOUT : LONG_DELIVERY_TIMEOUT),
         new StorageProtocol(credentials),
-        (heartbeat ? heartbeatEventLoops : sharedEventLoops).next(),
-        heartbeat ? SHORT_DELIVERY_TIMEOUT : LONG_DELIVERY_TIMEOUT,
         maxQueuedBytes);
   }
 
   private CallQueue<PeerFrame> createPeerQueue(String address, PeerLane lane) {
     return new CallQueue<>(
-        address,
+        new Connector(
+            address,
+            (lane.isRaftLane() ? raftEventLoops : sharedEventLoops).next(),
+            resolverExecutor,
+            lane == PeerLane.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT),
         new PeerProtocol(credentials, lane),
-        (lane.isRaftLane() ? raftEventLoops : sharedEventLoops).next(),
-        lane == PeerLane.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT,
         maxQueuedBytes);
   }
 

@@ -26,12 +26,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Map;
 
 /** Socket and framing setup, on Linux's epoll where it is available and on JDK NIO elsewhere. */
 final class Sockets {
 
   private static final String FRAME_DECODER_NAME = "frameDecoder";
-  private static final int KEEPALIVE_INTERVAL_SECONDS = 30;
+  private static final int KEEPALIVE_PROBE_COUNT = 3;
+
+  /** Frees the socket and the partial frame of a caller whose machine has vanished. */
+  private static final Duration ACCEPTED_DELIVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private Sockets() {}
 
@@ -43,29 +47,45 @@ final class Sockets {
   }
 
   static ServerBootstrap createServerBootstrap(EventLoopGroup eventLoops) {
-    return new ServerBootstrap()
-        .group(eventLoops)
-        .channel(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.SO_KEEPALIVE, true);
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true);
+    getTimeoutOptions(ACCEPTED_DELIVERY_TIMEOUT).forEach(bootstrap::childOption);
+    return bootstrap;
   }
 
   /**
-   * Returns a bootstrap whose connections close once sent data stays unacknowledged for {@code
+   * Returns a bootstrap whose connections close once the peer's kernel has been silent for {@code
    * deliveryTimeout}. Otherwise TCP's exponential backoff would keep a connection silent long after
    * a network partition has healed.
    */
   static Bootstrap createClientBootstrap(EventLoop eventLoop, Duration deliveryTimeout) {
-    Bootstrap bootstrap = new Bootstrap().group(eventLoop).option(ChannelOption.SO_KEEPALIVE, true);
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.SO_KEEPALIVE, true);
+    getTimeoutOptions(deliveryTimeout).forEach(bootstrap::option);
+    return bootstrap;
+  }
+
+  /**
+   * {@code TCP_USER_TIMEOUT} covers unacknowledged data. A connection that only waits for a reply
+   * has none, so it needs keep-alive probes within the same timeout.
+   */
+  private static Map<ChannelOption<Integer>, Integer> getTimeoutOptions(Duration deliveryTimeout) {
     if (!Epoll.isAvailable()) {
-      return bootstrap.channel(NioSocketChannel.class);
+      return Map.of();
     }
-    return bootstrap
-        .channel(EpollSocketChannel.class)
-        .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS)
-        .option(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS)
-        .option(EpollChannelOption.TCP_USER_TIMEOUT, Math.toIntExact(deliveryTimeout.toMillis()));
+    int probeIntervalSeconds = Math.toIntExact(deliveryTimeout.toSeconds() / KEEPALIVE_PROBE_COUNT);
+    return Map.of(
+        EpollChannelOption.TCP_KEEPIDLE, probeIntervalSeconds,
+        EpollChannelOption.TCP_KEEPINTVL, probeIntervalSeconds,
+        EpollChannelOption.TCP_USER_TIMEOUT, Math.toIntExact(deliveryTimeout.toMillis()));
   }
 
   /** Resolves {@code host:port}, which may block on DNS. */

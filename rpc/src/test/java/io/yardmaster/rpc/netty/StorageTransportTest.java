@@ -63,6 +63,21 @@ class StorageTransportTest extends TransportFixture {
   }
 
   @Test
+  void usesConnectionThatWasOpenedAheadOfTheCall() throws IOException {
+    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      transport.connectToNode("127.0.0.1:" + node.getLocalPort(), Lane.ORDER);
+      try (Socket socket = node.accept()) {
+        sendReply(socket, readFrame(socket), Status.OK);
+
+        CompletableFuture<Reply> call = callNode(node, Request.newBuilder());
+        sendReply(socket, readFrame(socket), Status.BUSY);
+
+        assertThat(call.join().getStatus()).isEqualTo(Status.BUSY);
+      }
+    }
+  }
+
+  @Test
   void namesTheTokenWhenNodeRefusesHello() throws IOException {
     try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       CompletableFuture<Reply> call = callNode(node, Request.newBuilder());
