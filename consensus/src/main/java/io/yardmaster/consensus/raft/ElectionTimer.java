@@ -3,8 +3,10 @@ package io.yardmaster.consensus.raft;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.google.common.primitives.Ints;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.recovery.MemberStateClient;
+import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.PeerSets;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
@@ -14,114 +16,143 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tunes when a follower gives up on its leader. Only liveness depends on this class.
+ * Decides when a follower gives up on its leader, a leader on its followers, and a candidate on its
+ * election. Only liveness depends on this class.
  *
- * <p>The library has one setting for both the silence that it tolerates and the period at which it
- * checks, so it can take twice the timeout to notice. It fixes the period at start, but reads the
- * tolerance at each check, which lets this class set them apart: a long tolerance for pauses, and a
- * short period. Once the leader's port refuses connections the leader is not just slow, and the
- * tolerance drops. A pre-vote still needs a majority that has given up, so a follower that is cut
- * off alone disrupts nothing.
- *
- * <p>A process that keeps stalling, for lack of CPU or in its collector, tolerates more: its peers
- * share its load, and an election would only add to it.
+ * <p>The library reads the timeout at each check, so it can vary. It is short once the leader's
+ * port refuses connections, because the leader is then not just slow. It excludes the time in which
+ * this process did not run, and grows while the process keeps stalling: its peers share its load,
+ * and an election would only add to it. A pre-vote still needs a majority that has given up, so a
+ * follower that is cut off alone disrupts nothing.
  */
 final class ElectionTimer {
-  private static final int HEARTBEATS_PER_CHECK = 6;
   private static final int HEARTBEATS_PER_TIMEOUT = 16;
-  private static final int HEARTBEATS_PER_JITTER = 4;
+  private static final int HEARTBEATS_PER_JITTER = 2;
   private static final int HEARTBEATS_BEFORE_PROBE = 2;
   private static final int MIN_HEARTBEAT_MILLIS = 10;
   private static final int STALLS_PER_TIMEOUT = 6;
   private static final int MAX_TIMEOUT_FACTOR = 5;
 
+  /** The time since the leader's last message. A message or a new term ends it. */
+  private record Silence(long term, long startNanos) {}
+
   private final NodeImpl node;
+  private final DurableState state;
   private final MemberStateClient client;
+  private final StallMonitor stalls;
   private final int heartbeatMillis;
-  private final StallHistory stalls = new StallHistory();
-  private volatile int toleratedHeartbeatCount = HEARTBEATS_PER_TIMEOUT;
+  private final int baseTimeoutMillis;
   private volatile long lastLeaderMessageNanos = System.nanoTime();
-  private volatile boolean toleranceLowered;
+
+  /** The latest silence in which the leader's port refused a connection. */
+  private volatile @Nullable Silence refusedSilence;
+
+  private long lastTermWithLeader;
   private @Nullable CompletableFuture<MemberState> probe;
 
-  ElectionTimer(NodeImpl node, MemberStateClient client, Duration electionTimeout) {
+  ElectionTimer(
+      NodeImpl node,
+      DurableState state,
+      MemberStateClient client,
+      StallMonitor stalls,
+      Duration electionTimeout) {
     this.node = node;
+    this.state = state;
     this.client = client;
+    this.stalls = stalls;
     heartbeatMillis =
         Math.max(
             MIN_HEARTBEAT_MILLIS,
             Math.toIntExact(electionTimeout.toMillis()) / HEARTBEATS_PER_TIMEOUT);
+    baseTimeoutMillis = HEARTBEATS_PER_TIMEOUT * heartbeatMillis;
+    lastTermWithLeader = state.getMember().getTerm();
   }
 
-  /** Sets the periods. Call {@link #recordLeaderMessage} once the node has started. */
-  void configurePeriods(NodeOptions options) {
-    options.setElectionTimeoutMs(HEARTBEATS_PER_CHECK * heartbeatMillis);
-    options.getRaftOptions().setMaxElectionDelayMs(HEARTBEATS_PER_JITTER * heartbeatMillis);
-    options.getRaftOptions().setElectionHeartbeatFactor(HEARTBEATS_PER_CHECK);
-    // Reads use no lease, so a leader may wait for a majority as long as its followers wait for it.
-    options.setLeaderLeaseTimeRatio(100);
+  /** Call it before the node starts, and {@link #start} afterwards. */
+  void configureTimers(NodeOptions options) {
+    options.getRaftOptions().setMaxElectionDelayMs(computeJitterMillis());
+    options.getRaftOptions().setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
     // The unshared timers are timing wheels that each wake up every millisecond.
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);
     options.setSharedStepDownTimer(true);
-    toleranceLowered = true;
+  }
+
+  /** Shortens the period of the follower's check, which the library sets to the whole timeout. */
+  void start() {
+    recordLeaderMessage();
+    node.resetElectionTimeoutMs(heartbeatMillis);
+  }
+
+  /** Thread-safe. */
+  int getTimeoutMillis() {
+    if (getSilence().equals(refusedSilence)) {
+      return HEARTBEATS_BEFORE_PROBE * heartbeatMillis;
+    }
+    return Ints.saturatedCast(
+        Math.clamp(
+                STALLS_PER_TIMEOUT * stalls.getRecurringStall().toMillis(),
+                baseTimeoutMillis,
+                MAX_TIMEOUT_FACTOR * baseTimeoutMillis)
+            + stalls.getLongestStall(Duration.ofMillis(baseTimeoutMillis)).toMillis());
   }
 
   /** Thread-safe. */
   void recordLeaderMessage() {
     lastLeaderMessageNanos = System.nanoTime();
-    if (toleranceLowered) {
-      setToleranceLowered(false);
-    }
   }
 
   /** Returns whether a working election timer would have given up on the leader long ago. */
   boolean isOverdue() {
-    return node.getLeaderId() != null && isSilentFor(2 * toleratedHeartbeatCount);
+    return node.getLeaderId() != null
+        && isSilentForMillis(2L * Math.max(baseTimeoutMillis, getTimeoutMillis()));
   }
 
-  /** Records by how much the thread that calls {@link #checkLeader} woke up late. */
-  synchronized void recordOwnStall(Duration stall) {
-    stalls.recordStall(System.nanoTime(), stall);
-    toleratedHeartbeatCount =
-        Math.clamp(
-            STALLS_PER_TIMEOUT * stalls.getRecurringStall().toMillis() / heartbeatMillis,
-            HEARTBEATS_PER_TIMEOUT,
-            MAX_TIMEOUT_FACTOR * HEARTBEATS_PER_TIMEOUT);
-    setToleranceLowered(toleranceLowered);
-  }
-
-  /** Probes a silent leader. Call it periodically, from one thread. */
+  /** Call it periodically, from one thread. */
   void checkLeader() {
     PeerId leader = node.getLeaderId();
+    if (leader != null) {
+      lastTermWithLeader = state.getMember().getTerm();
+    }
+    node.getRaftOptions().setMaxElectionDelayMs(computeJitterMillis());
     if (node.isLeader(false)) {
       recordLeaderMessage();
     }
-    if (leader == null || !isSilentFor(HEARTBEATS_BEFORE_PROBE)) {
+    if (leader == null || !isSilentForMillis((long) HEARTBEATS_BEFORE_PROBE * heartbeatMillis)) {
       probe = null;
     } else if (probe == null || probe.isDone()) {
-      long silenceStartNanos = lastLeaderMessageNanos;
-      probe = client.fetchState(PeerSets.getAddress(leader));
-      probe.whenComplete(
-          (_, failure) -> {
-            if (failure instanceof RpcException exception
-                && exception.getReason() == Reason.UNREACHABLE
-                && silenceStartNanos == lastLeaderMessageNanos) {
-              setToleranceLowered(true);
-            }
-          });
+      probe = probeLeader(PeerSets.getAddress(leader));
     }
   }
 
-  private boolean isSilentFor(int heartbeatCount) {
-    return System.nanoTime() - lastLeaderMessageNanos
-        > TimeUnit.MILLISECONDS.toNanos((long) heartbeatCount * heartbeatMillis);
+  private CompletableFuture<MemberState> probeLeader(String address) {
+    Silence silence = getSilence();
+    return client
+        .fetchState(address)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure instanceof RpcException exception
+                  && exception.getReason() == Reason.UNREACHABLE) {
+                refusedSilence = silence;
+              }
+            });
   }
 
-  private synchronized void setToleranceLowered(boolean lowered) {
-    toleranceLowered = lowered;
-    node.getOptions()
-        .setElectionTimeoutMs(
-            (lowered ? HEARTBEATS_BEFORE_PROBE : toleratedHeartbeatCount) * heartbeatMillis);
+  /**
+   * Returns the random addition to the library's timers. It grows with each election that fails,
+   * because a candidate's timeout is otherwise fixed, and slow fsyncs could exceed it every time.
+   */
+  private int computeJitterMillis() {
+    long failedElectionCount = state.getMember().getTerm() - lastTermWithLeader - 1;
+    return HEARTBEATS_PER_JITTER * heartbeatMillis
+        + Math.clamp(2 * failedElectionCount, 0, MAX_TIMEOUT_FACTOR) * baseTimeoutMillis;
+  }
+
+  private Silence getSilence() {
+    return new Silence(state.getMember().getTerm(), lastLeaderMessageNanos);
+  }
+
+  private boolean isSilentForMillis(long millis) {
+    return System.nanoTime() - lastLeaderMessageNanos > TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

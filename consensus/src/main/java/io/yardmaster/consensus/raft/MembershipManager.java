@@ -23,15 +23,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,13 +57,10 @@ final class MembershipManager implements AutoCloseable {
   private final DurableState state;
   private final MemberStateClient client;
   private final ExecutorService executor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_OPERATIONS),
-          Thread.ofVirtual().name("journal-membership").factory());
+      SerialExecutors.createBounded(
+          Thread.ofVirtual().name("journal-membership"),
+          MAX_QUEUED_OPERATIONS,
+          "membership changes");
 
   MembershipManager(RaftMember member, DurableState state, MemberStateClient client) {
     this.member = member;
@@ -139,13 +132,8 @@ final class MembershipManager implements AutoCloseable {
             }
           },
           executor);
-    } catch (RejectedExecutionException e) {
-      return CompletableFuture.failedFuture(
-          new YardmasterException(
-              ErrorCode.OVERLOADED,
-              "The journal is closed, or %d membership changes are queued"
-                  .formatted(MAX_QUEUED_OPERATIONS),
-              e));
+    } catch (YardmasterException e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 

@@ -96,7 +96,6 @@ record RaftMember(NodeImpl node) {
             .setLastLogTerm(-1)
             .setLastLogIndex(-1)
             .build();
-    CompletableFuture.runAsync(
-        () -> node.handleRequestVoteRequest(request), Thread::startVirtualThread);
+    CompletableFuture.runAsync(() -> node.handleRequestVoteRequest(request));
   }
 }

@@ -21,6 +21,7 @@ import io.yardmaster.consensus.storage.LogPositions;
 import io.yardmaster.rpc.PeerServer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries, heartbeats and reads run on the Raft I/O thread. That keeps entries in order and
  * saves a thread switch; they wait only for the node's lock, which all work of that thread needs
- * anyway. Requests that wait for the disk get a virtual thread.
+ * anyway. Votes wait for the disk, and have a platform thread: virtual threads are not preempted,
+ * so a vote would queue behind all client sessions. Snapshot transfers can afford that.
  */
-final class RaftRequestHandler {
+final class RaftRequestHandler implements AutoCloseable {
+  private static final int MAX_QUEUED_VOTES = 64;
+
   private final NodeImpl node;
   private final DurableState state;
   private final ElectionTimer electionTimer;
+  private final PreVoteArbiter preVoteArbiter;
+  private final ExecutorService voteExecutor =
+      SerialExecutors.createBounded(
+          Thread.ofPlatform().name("journal-votes").daemon(), MAX_QUEUED_VOTES, "votes");
 
   /** Returns the response, or null if it will be sent through {@code closure}. */
   @FunctionalInterface
@@ -42,10 +50,15 @@ final class RaftRequestHandler {
     @Nullable Message handleRequest(Q request, RpcRequestClosure closure);
   }
 
-  RaftRequestHandler(NodeImpl node, DurableState state, ElectionTimer electionTimer) {
+  RaftRequestHandler(
+      NodeImpl node,
+      DurableState state,
+      ElectionTimer electionTimer,
+      PreVoteArbiter preVoteArbiter) {
     this.node = node;
     this.state = state;
     this.electionTimer = electionTimer;
+    this.preVoteArbiter = preVoteArbiter;
   }
 
   void registerMethods(PeerServer server) {
@@ -54,10 +67,15 @@ final class RaftRequestHandler {
     register(server, RaftMethod.APPEND_ENTRIES, ioThread, this::handleAppendEntries);
     register(server, RaftMethod.HEARTBEAT, ioThread, this::handleAppendEntries);
     register(server, RaftMethod.READ_INDEX, ioThread, this::handleReadIndex);
-    register(server, RaftMethod.REQUEST_VOTE, virtualThread, (request, _) -> handleVote(request));
-    register(server, RaftMethod.TIMEOUT_NOW, virtualThread, this::handleTimeoutNow);
+    register(server, RaftMethod.REQUEST_VOTE, voteExecutor, (request, _) -> handleVote(request));
+    register(server, RaftMethod.TIMEOUT_NOW, voteExecutor, this::handleTimeoutNow);
     register(server, RaftMethod.INSTALL_SNAPSHOT, virtualThread, this::handleInstallSnapshot);
     register(server, RaftMethod.GET_FILE, virtualThread, FileService.getInstance()::handleGetFile);
+  }
+
+  @Override
+  public void close() {
+    voteExecutor.shutdown();
   }
 
   private <Q extends Message> void register(
@@ -119,9 +137,12 @@ final class RaftRequestHandler {
       // The library refuses a candidate that its configuration lacks, and an empty disk has none.
       return createVoteResponse(node.getLeaderId() == null);
     }
-    return request.getPreVote()
-        ? node.handlePreVoteRequest(request)
-        : node.handleRequestVoteRequest(request);
+    if (!request.getPreVote()) {
+      return node.handleRequestVoteRequest(request);
+    }
+    return preVoteArbiter.isOutranked(request)
+        ? createVoteResponse(false)
+        : node.handlePreVoteRequest(request);
   }
 
   private RequestVoteResponse createVoteResponse(boolean granted) {

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
@@ -39,14 +40,20 @@ final class RaftRequestSender {
   private final NodeImpl node;
   private final DurableState state;
   private final SnapshotManager snapshots;
+  private final PreVoteArbiter preVoteArbiter;
   private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
-      PeerClient client, NodeImpl node, DurableState state, SnapshotManager snapshots) {
+      PeerClient client,
+      NodeImpl node,
+      DurableState state,
+      SnapshotManager snapshots,
+      PreVoteArbiter preVoteArbiter) {
     this.client = client;
     this.node = node;
     this.state = state;
     this.snapshots = snapshots;
+    this.preVoteArbiter = preVoteArbiter;
   }
 
   void sendRequest(String address, Message message, Duration timeout, InvokeCallback callback) {
@@ -62,6 +69,9 @@ final class RaftRequestSender {
           invocation.fail(
               new YardmasterException(
                   ErrorCode.UNAVAILABLE, "A recovering member is no candidate"));
+      case RequestVoteRequest request when request.getPreVote() ->
+          preVoteArbiter.trackPreVote(
+              request, () -> invocation.send(RaftMethod.REQUEST_VOTE, request));
       case RequestVoteRequest request -> invocation.send(RaftMethod.REQUEST_VOTE, request);
       case TimeoutNowRequest request -> invocation.send(RaftMethod.TIMEOUT_NOW, request);
       case ReadIndexRequest request -> invocation.send(RaftMethod.READ_INDEX, request);
@@ -139,8 +149,10 @@ final class RaftRequestSender {
       this.callback = callback;
     }
 
-    <Q extends Message> void send(RaftMethod<Q> method, Q request) {
-      client
+    /** Returns a future that completes after the callback has run. */
+    @CanIgnoreReturnValue
+    <Q extends Message> CompletableFuture<?> send(RaftMethod<Q> method, Q request) {
+      return client
           .call(address, method.rpcMethod(), request, timeout)
           .whenCompleteAsync(
               (reply, failure) -> {

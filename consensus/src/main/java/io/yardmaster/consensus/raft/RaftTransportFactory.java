@@ -3,7 +3,6 @@ package io.yardmaster.consensus.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
@@ -18,19 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the library's transport. The library loads one factory per JVM, so each member's sender
- * reaches its client through {@link TransportOptions}.
+ * reaches its client through {@link MemberOptions}.
  */
 @SPI(priority = 1)
 public final class RaftTransportFactory implements RaftRpcFactory {
-  /** Node options that also carry the member's sender. */
-  static final class TransportOptions extends NodeOptions {
-    private final RaftRequestSender sender;
-
-    TransportOptions(RaftRequestSender sender) {
-      this.sender = sender;
-    }
-  }
-
   @Override
   public void registerProtobufSerializer(String className, Object... arguments) {}
 
@@ -53,7 +43,7 @@ public final class RaftTransportFactory implements RaftRpcFactory {
 
     @Override
     public boolean init(RpcOptions options) {
-      sender = ((TransportOptions) options).sender;
+      sender = ((MemberOptions) options).getSender();
       return true;
     }
 

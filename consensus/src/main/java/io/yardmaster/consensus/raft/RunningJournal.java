@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
-import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
@@ -50,7 +50,10 @@ final class RunningJournal implements AutoCloseable {
   private final NodeImpl node;
   private final RaftMember member;
   private final SnapshotManager snapshots;
+  private final StallMonitor stalls = new StallMonitor(Ticker.systemTicker());
+  private final PreVoteArbiter preVoteArbiter = new PreVoteArbiter(Ticker.systemTicker());
   private final ElectionTimer electionTimer;
+  private final RaftRequestHandler requestHandler;
   private final MembershipManager membership;
 
   private final Map<String, CompletableFuture<Empty>> joinCalls = new HashMap<>();
@@ -83,7 +86,8 @@ final class RunningJournal implements AutoCloseable {
             state,
             fatalErrorHandler);
     electionTimer =
-        new ElectionTimer(node, stateClient, settings.get(ConsensusSettings.ELECTION_TIMEOUT));
+        new ElectionTimer(
+            node, state, stateClient, stalls, settings.get(ConsensusSettings.ELECTION_TIMEOUT));
     membership = new MembershipManager(member, state, stateClient);
 
     NodeOptions options = createNodeOptions();
@@ -98,8 +102,9 @@ final class RunningJournal implements AutoCloseable {
           "Cannot open the journal in %s; the log has the cause"
               .formatted(context.directory().root()));
     }
-    electionTimer.recordLeaderMessage();
-    new RaftRequestHandler(node, state, electionTimer).registerMethods(context.server());
+    electionTimer.start();
+    requestHandler = new RaftRequestHandler(node, state, electionTimer, preVoteArbiter);
+    requestHandler.registerMethods(context.server());
     context.server().register(MembershipManager.JOIN, membership::handleJoin);
   }
 
@@ -159,9 +164,9 @@ final class RunningJournal implements AutoCloseable {
 
   /** Sleeps for {@code interval}, and notes how much longer that took. */
   void sleepUntilMaintenance(Duration interval) throws InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    stalls.recordSleep(interval);
     Thread.sleep(interval);
-    electionTimer.recordOwnStall(stopwatch.elapsed().minus(interval));
+    stalls.recordWakeUp();
   }
 
   /** The leader sends nothing to a peer id that it does not list, so all voters are asked. */
@@ -188,6 +193,7 @@ final class RunningJournal implements AutoCloseable {
   public void close() {
     node.shutdown();
     membership.close();
+    requestHandler.close();
     try {
       node.join();
     } catch (InterruptedException e) {
@@ -197,8 +203,9 @@ final class RunningJournal implements AutoCloseable {
 
   private NodeOptions createNodeOptions() {
     NodeOptions options =
-        new RaftTransportFactory.TransportOptions(
-            new RaftRequestSender(context.client(), node, state, snapshots));
+        new MemberOptions(
+            new RaftRequestSender(context.client(), node, state, snapshots, preVoteArbiter),
+            electionTimer);
     options.setServiceFactory(new TrackedStorageFactory(state));
     options.setLogUri(context.directory().logDirectory().toString());
     options.setSnapshotUri(context.directory().snapshotsDirectory().toString());
@@ -209,7 +216,7 @@ final class RunningJournal implements AutoCloseable {
     options.setRpcInstallSnapshotTimeout(Math.toIntExact(SNAPSHOT_TRANSFER_TIMEOUT.toMillis()));
     options.setRpcProcessorThreadPoolSize(CALLBACK_THREAD_COUNT);
     options.setTimerPoolSize(TIMER_THREAD_COUNT);
-    electionTimer.configurePeriods(options);
+    electionTimer.configureTimers(options);
 
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setSync(true);

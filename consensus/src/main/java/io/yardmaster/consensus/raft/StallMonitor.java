@@ -1,36 +1,70 @@
 package io.yardmaster.consensus.raft;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
+import java.util.OptionalLong;
 
-/** How long this process has recently been kept from running. Not thread-safe. */
-final class StallHistory {
+/**
+ * Measures how long this process is kept from running, by how late one sleeping thread wakes up.
+ * Thread-safe.
+ */
+final class StallMonitor {
   private static final Duration WINDOW = Duration.ofSeconds(20);
 
   /** Fewer stalls than this are incidents, such as a suspended VM, and predict no further ones. */
   private static final int MIN_STALL_COUNT = 5;
 
-  private final Queue<Stall> stalls = new ArrayDeque<>();
-
   private record Stall(long endNanos, Duration duration) {}
 
-  void recordStall(long nowNanos, Duration duration) {
-    stalls.add(new Stall(nowNanos, duration));
+  private final Ticker ticker;
+  private final Deque<Stall> stalls = new ArrayDeque<>();
+  private OptionalLong wakeUpDueNanos = OptionalLong.empty();
+
+  StallMonitor(Ticker ticker) {
+    this.ticker = ticker;
+  }
+
+  synchronized void recordSleep(Duration duration) {
+    wakeUpDueNanos = OptionalLong.of(ticker.read() + duration.toNanos());
+  }
+
+  synchronized void recordWakeUp() {
+    long nowNanos = ticker.read();
+    stalls.add(new Stall(nowNanos, getCurrentStall()));
+    wakeUpDueNanos = OptionalLong.empty();
     while (nowNanos - stalls.element().endNanos() > WINDOW.toNanos()) {
       stalls.remove();
     }
   }
 
+  /**
+   * Returns the longest stall that ended within {@code period}. That includes one from which the
+   * caller has resumed before the sleeping thread.
+   */
+  synchronized Duration getLongestStall(Duration period) {
+    long nowNanos = ticker.read();
+    return stalls.reversed().stream()
+        .takeWhile(stall -> nowNanos - stall.endNanos() < period.toNanos())
+        .map(Stall::duration)
+        .reduce(getCurrentStall(), Comparators::max);
+  }
+
   /** Returns the longest duration that several recent stalls have reached. */
-  Duration getRecurringStall() {
+  synchronized Duration getRecurringStall() {
     List<Duration> longest =
         stalls.stream()
             .map(Stall::duration)
             .collect(Comparators.greatest(MIN_STALL_COUNT, Comparator.naturalOrder()));
     return longest.size() < MIN_STALL_COUNT ? Duration.ZERO : longest.getLast();
+  }
+
+  private Duration getCurrentStall() {
+    long nowNanos = ticker.read();
+    return Duration.ofNanos(Math.max(0, nowNanos - wakeUpDueNanos.orElse(nowNanos)));
   }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 
 /**
  * Small files that hold one message: a CRC-32C of the rest, a format version, the message's length
@@ -20,6 +21,9 @@ import java.nio.file.StandardCopyOption;
 public final class ChecksummedFiles {
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  /** The unit that a disk writes wholly or not at all. */
+  static final int SECTOR_BYTES = 512;
 
   private ChecksummedFiles() {}
 
@@ -32,6 +36,19 @@ public final class ChecksummedFiles {
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     Utils.fsync(requireNonNull(file.getParent()).toFile());
+  }
+
+  /**
+   * Like {@link #writeMessage}, but overwrites the file in place if the message fits its first
+   * sector. That takes one fdatasync instead of two commits of the file system's journal.
+   */
+  static void overwriteMessage(Path file, MessageLite message) throws IOException {
+    byte[] bytes = encodeMessage(message);
+    if (Files.exists(file) && bytes.length <= Math.min(SECTOR_BYTES, Files.size(file))) {
+      Files.write(file, bytes, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    } else {
+      writeMessage(file, message);
+    }
   }
 
   static byte[] encodeMessage(MessageLite message) {

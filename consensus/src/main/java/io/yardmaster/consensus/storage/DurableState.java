@@ -83,7 +83,7 @@ public final class DurableState {
       MemberRecord.Builder builder = member.toBuilder();
       update.accept(builder);
       MemberRecord updatedMember = builder.build();
-      ChecksummedFiles.writeMessage(memberFile, updatedMember);
+      ChecksummedFiles.overwriteMessage(memberFile, updatedMember);
       member = updatedMember;
       updateWatermark();
     }

@@ -1,5 +1,7 @@
 package io.yardmaster.consensus.storage;
 
+import static io.yardmaster.consensus.storage.ChecksummedFiles.SECTOR_BYTES;
+
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,7 +19,6 @@ import org.rocksdb.WALRecoveryMode;
  * not count as lost data.
  */
 final class TornWriteDetector {
-  private static final int SECTOR_BYTES = 512;
 
   private TornWriteDetector() {}
 

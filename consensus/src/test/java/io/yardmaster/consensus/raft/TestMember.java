@@ -3,6 +3,7 @@ package io.yardmaster.consensus.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -50,6 +51,7 @@ final class TestMember implements PeerClient {
   private Settings settings;
   private NettyTransport transport;
   private volatile boolean running;
+  private volatile Duration voteDelay = Duration.ZERO;
   private volatile RaftJournal<Integer> journal;
   private volatile ListStateMachine stateMachine;
 
@@ -119,6 +121,11 @@ final class TestMember implements PeerClient {
     replicationDelays.put(other.address, delay);
   }
 
+  /** Delays the votes for this member as slow fsyncs would. Pre-votes need no fsync. */
+  void delayVoteReplies(Duration delay) {
+    voteDelay = delay;
+  }
+
   void healNetwork() {
     blockedAddresses.clear();
     replicationDelays.clear();
@@ -172,6 +179,13 @@ final class TestMember implements PeerClient {
       String target, RpcMethod<Q, R> method, Q request, Duration timeout) {
     if (blockedAddresses.contains(target)) {
       return CompletableFuture.failedFuture(new RpcException(Reason.TIMEOUT, "blocked"));
+    }
+    if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      return transport
+          .call(target, method, request, timeout)
+          .thenApplyAsync(
+              reply -> reply,
+              CompletableFuture.delayedExecutor(voteDelay.toMillis(), TimeUnit.MILLISECONDS));
     }
     Duration delay = replicationDelays.get(target);
     if (delay == null || method.lane() != PeerLane.REPLICATION) {
