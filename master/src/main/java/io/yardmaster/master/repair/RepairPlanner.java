@@ -68,6 +68,22 @@ record RepairPlanner(
         .orElseGet(Finish::new);
   }
 
+  /**
+   * Like {@link #planStep}, but only fills the gaps of voters other than {@code excludedReplicaId}.
+   */
+  RepairStep planVoterCatchUp(long excludedReplicaId) {
+    return findStep(this::findDivergence)
+        .or(
+            () ->
+                findStep(
+                    replica ->
+                        replica.isVoting() && replica.id() != excludedReplicaId
+                            ? findMissedPublish(replica).or(() -> findClone(replica))
+                            : Optional.empty()))
+        .or(() -> findStep(this::findSilentNode))
+        .orElseGet(Finish::new);
+  }
+
   private Optional<RepairStep> findStep(Function<Replica, Optional<RepairStep>> rule) {
     return tablet.replicas().stream()
         .filter(replica -> replica.state() != ReplicaState.QUARANTINED)

@@ -52,6 +52,7 @@ public final class RepairScheduler {
 
   private final Term term;
   private final RepairContext context;
+  private final VoterCatchUp voterCatchUp;
   private final int maxConcurrentRepairs;
   private final int maxConcurrentMoves;
 
@@ -60,11 +61,11 @@ public final class RepairScheduler {
   private final Set<TabletKey> requestedTablets = new HashSet<>();
   private final Queue<Move> queuedMoves = new ArrayDeque<>();
 
-  private final Set<TabletKey> activeTablets = new HashSet<>();
+  private final Map<TabletKey, TabletRepair> runningRepairs = new HashMap<>();
 
   private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
-  private int runningCount;
+
   private int runningMoveCount;
 
   public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
@@ -79,6 +80,7 @@ public final class RepairScheduler {
             HashMultimap.create());
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
+    voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
   }
 
   /** Observes a tablet's replicas some time after this call, and repairs what is wrong. */
@@ -92,9 +94,16 @@ public final class RepairScheduler {
       return;
     }
     requestedTablets.add(key);
-    if (!activeTablets.contains(key)) {
-      queues.computeIfAbsent(getPriority(partition, bucket), _ -> new LinkedHashSet<>()).add(key);
+    TabletRepair runningRepair = runningRepairs.get(key);
+    if (runningRepair == null) {
+      Priority priority = getPriority(partition, bucket);
+      queues.computeIfAbsent(priority, _ -> new LinkedHashSet<>()).add(key);
       startRepairs();
+      if (priority == Priority.BLOCKED && !runningRepairs.containsKey(key)) {
+        voterCatchUp.checkVoters(key, /* excludedReplicaId= */ 0);
+      }
+    } else if (runningRepair.getCloneDestinationId() != 0) {
+      voterCatchUp.checkVoters(key, runningRepair.getCloneDestinationId());
     }
   }
 
@@ -139,9 +148,10 @@ public final class RepairScheduler {
 
   public RepairStatus getStatus() {
     int waitingCount =
-        requestedTablets.size() - Sets.intersection(activeTablets, requestedTablets).size();
+        requestedTablets.size()
+            - Sets.intersection(runningRepairs.keySet(), requestedTablets).size();
     return RepairStatus.newBuilder()
-        .setPendingTabletCount(waitingCount + activeTablets.size() + queuedMoves.size())
+        .setPendingTabletCount(waitingCount + runningRepairs.size() + queuedMoves.size())
         .setRunningCloneCount(context.cloneLimiter().getRunningCount())
         .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
         .build();
@@ -175,26 +185,25 @@ public final class RepairScheduler {
           // Long clones may fill the ordinary slots, and must not keep loads waiting.
           int limit =
               priority == Priority.BLOCKED ? 2 * maxConcurrentRepairs : maxConcurrentRepairs;
-          while (runningCount < limit && !queue.isEmpty()) {
+          while (runningRepairs.size() < limit && !queue.isEmpty()) {
             TabletKey key = queue.removeFirst();
-            if (!activeTablets.contains(key) && requestedTablets.remove(key)) {
+            if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
               startRepair(key, interruptedMoves.remove(key));
             }
           }
         });
-    while (runningCount < maxConcurrentRepairs
+    while (runningRepairs.size() < maxConcurrentRepairs
         && runningMoveCount < maxConcurrentMoves
         && !queuedMoves.isEmpty()) {
       Move move = queuedMoves.remove();
-      if (!activeTablets.contains(move.tablet())) {
+      if (!runningRepairs.containsKey(move.tablet())) {
         startRepair(move.tablet(), move);
       }
     }
   }
 
   private void startRepair(TabletKey key, @Nullable Move move) {
-    activeTablets.add(key);
-    runningCount++;
+
     if (move != null) {
       runningMoveCount++;
     }
@@ -204,8 +213,8 @@ public final class RepairScheduler {
             key,
             move,
             cloneTimeoutCounts.getOrDefault(key, 0),
+            RepairPlanner::planStep,
             result -> {
-              runningCount--;
               if (move != null) {
                 runningMoveCount--;
                 if (result != TabletRepair.Result.FINISHED) {
@@ -215,11 +224,12 @@ public final class RepairScheduler {
               finishRepair(key, result);
               startRepairs();
             });
+    runningRepairs.put(key, repair);
     term.execute(repair::observeReplicas);
   }
 
   private void finishRepair(TabletKey key, TabletRepair.Result result) {
-    activeTablets.remove(key);
+    runningRepairs.remove(key);
     switch (result) {
       case FINISHED -> cloneTimeoutCounts.remove(key);
       case CLONE_TIMED_OUT -> cloneTimeoutCounts.merge(key, 1, Integer::sum);
@@ -228,7 +238,7 @@ public final class RepairScheduler {
     checkIfRequested(key);
     // The tablet is in no queue during the delay, which a new request cuts short.
     if (result != TabletRepair.Result.FINISHED
-        && !activeTablets.contains(key)
+        && !runningRepairs.containsKey(key)
         && requestedTablets.add(key)) {
       term.schedule(RETRY_DELAY, () -> checkIfRequested(key));
     }

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,7 +75,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final TabletKey key;
   private final @Nullable Move move;
   private final int cloneTimeoutCount;
+  private final Function<RepairPlanner, RepairStep> strategy;
   private final Consumer<Result> callback;
+  private long cloneDestinationId;
   private long targetVersion;
   private int stepCount;
   private int refusalCount;
@@ -84,13 +87,20 @@ final class TabletRepair implements RepairPlanner.NodeView {
       TabletKey key,
       @Nullable Move move,
       int cloneTimeoutCount,
+      Function<RepairPlanner, RepairStep> strategy,
       Consumer<Result> callback) {
     this.context = context;
     this.key = key;
     this.move = move;
     this.cloneTimeoutCount = cloneTimeoutCount;
+    this.strategy = strategy;
     this.callback = callback;
     term = context.term();
+  }
+
+  /** Returns the id of the replica whose clone is queued or running, or 0. */
+  long getCloneDestinationId() {
+    return cloneDestinationId;
   }
 
   void observeReplicas() {
@@ -167,8 +177,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
       return;
     }
     RepairStep step =
-        new RepairPlanner(term.getHistory(), partition, tablet, observation, targetVersion, this)
-            .planStep();
+        strategy.apply(
+            new RepairPlanner(
+                term.getHistory(), partition, tablet, observation, targetVersion, this));
     logger.debug("tabletId={}: {}", tablet.id(), step);
     recordDivergence(tablet, step);
     executeStep(step, partition, tablet, observation);
@@ -262,6 +273,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .setSourceNodeId(sourceNodeId)
             .setSourceReplicaId(clone.source().id())
             .setTimeoutMillis(timeout.toMillis());
+    cloneDestinationId = clone.destination().id();
     context
         .cloneLimiter()
         .acquire(
@@ -273,6 +285,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                     term.newRequest(destinationNodeId).setCloneReplica(order),
                     timeout.plus(NodeOrders.TIMEOUT),
                     reply -> {
+                      cloneDestinationId = 0;
                       context.cloneLimiter().release(sourceNodeId, destinationNodeId);
                       context.orders().raiseCompactionLimit(destinationNodeId, partition);
                       continueAfterReply(reply);

@@ -14,6 +14,7 @@ public enum Fault {
   NODE_PAUSE,
   NODE_PARTITION,
   SLOW_HOST,
+  SLOW_CLONES,
   DISK_FULL,
   /** Every process dies at once. */
   POWER_LOSS,

@@ -7,6 +7,7 @@ import io.yardmaster.simulator.runtime.Host;
 import io.yardmaster.simulator.runtime.Network;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.VirtualProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,6 +102,11 @@ public final class FaultInjector {
       case NODE_PARTITION -> partitionHost(drawNode());
       case SLOW_HOST ->
           cluster.getNetwork().slowAddress(scheduler.drawElement(cluster.getHosts()).getAddress());
+      case SLOW_CLONES -> {
+        NodeHost node = drawNode();
+        node.setCloneDelay(scheduler.drawDuration(2_000, 15_000));
+        yield () -> node.setCloneDelay(Duration.ZERO);
+      }
       case DISK_FULL -> {
         NodeModel node = drawNode().getModel();
         node.setDiskFull(true);

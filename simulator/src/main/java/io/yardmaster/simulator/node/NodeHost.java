@@ -27,6 +27,7 @@ public final class NodeHost extends Host {
   private final Peers peers;
   private NodeModel model;
   private NodeModel backup;
+  private Duration cloneDelay = Duration.ZERO;
   private EventLoop.Cancellable reportTimer = () -> {};
 
   /** The node's settings. */
@@ -55,6 +56,11 @@ public final class NodeHost extends Host {
 
   public NodeModel getModel() {
     return model;
+  }
+
+  /** Adds {@code delay} to each clone to this node that starts from now on. */
+  public void setCloneDelay(Duration delay) {
+    cloneDelay = delay;
   }
 
   public void wipeDisk() {
@@ -150,7 +156,9 @@ public final class NodeHost extends Host {
             transfer ->
                 getProcess()
                     .scheduleTask(
-                        scheduler.drawDuration(1, (double) options.maxCloneDuration().toMillis()),
+                        scheduler
+                            .drawDuration(1, (double) options.maxCloneDuration().toMillis())
+                            .plus(cloneDelay),
                         () -> {
                           if (!result.isDone()) {
                             result.complete(installTransfer(request, destination, transfer));

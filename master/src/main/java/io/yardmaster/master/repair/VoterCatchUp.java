@@ -1,0 +1,55 @@
+package io.yardmaster.master.repair;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Fills the gaps of a tablet's voters while its repair waits for a slot or for a clone, which can
+ * take hours. Loads stall as soon as two voters have a gap.
+ *
+ * <p>It changes no replica set, so it can run beside that repair. It does not retry: the tablet is
+ * still due for its repair, and the publisher keeps naming it while loads wait.
+ */
+final class VoterCatchUp {
+  private final RepairContext context;
+  private final int maxRunningCount;
+
+  /** For each tablet, the id of the replica that its repair is cloning to, or 0. */
+  private final SequencedMap<TabletKey, Long> queuedTablets = new LinkedHashMap<>();
+
+  private final Set<TabletKey> runningTablets = new HashSet<>();
+
+  VoterCatchUp(RepairContext context, int maxRunningCount) {
+    this.context = context;
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  void checkVoters(TabletKey key, long excludedReplicaId) {
+    if (!runningTablets.contains(key)) {
+      queuedTablets.put(key, excludedReplicaId);
+      startQueuedTablets();
+    }
+  }
+
+  private void startQueuedTablets() {
+    while (runningTablets.size() < maxRunningCount && !queuedTablets.isEmpty()) {
+      Map.Entry<TabletKey, Long> tablet = queuedTablets.sequencedEntrySet().removeFirst();
+      runningTablets.add(tablet.getKey());
+      TabletRepair repair =
+          new TabletRepair(
+              context,
+              tablet.getKey(),
+              /* move= */ null,
+              /* cloneTimeoutCount= */ 0,
+              planner -> planner.planVoterCatchUp(tablet.getValue()),
+              _ -> {
+                runningTablets.remove(tablet.getKey());
+                startQueuedTablets();
+              });
+      context.term().execute(repair::observeReplicas);
+    }
+  }
+}
