@@ -9,6 +9,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.master.client.ConnectionWarmer;
 import io.yardmaster.master.client.CoordinatorHeartbeat;
 import io.yardmaster.master.client.ExportService;
 import io.yardmaster.master.client.LocalMetadataView;
@@ -24,6 +25,7 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.EncodedReport;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,10 @@ public final class Master implements LeadershipListener {
 
   private final MasterEnvironment environment;
   private final Map<Long, CompletableFuture<?>> unansweredReplies = new LinkedHashMap<>();
+
+  /** The calls that arrived while the term's first record was in flight. */
+  private final List<Runnable> earlyCalls = new ArrayList<>();
+
   private long nextCallId;
   private @Nullable Term term;
   private volatile @Nullable ActiveMaster activeMaster;
@@ -86,15 +92,18 @@ public final class Master implements LeadershipListener {
             loop,
             environment.random());
     client.openIdBlock();
-    return new ClusterContext(
-        settings,
-        environment.meterRegistry(),
-        environment.storageClient(),
-        environment.peerClient(),
-        environment.peerServer(),
-        metadata,
-        client,
-        heartbeat);
+    ClusterContext cluster =
+        new ClusterContext(
+            settings,
+            environment.meterRegistry(),
+            environment.storageClient(),
+            environment.peerClient(),
+            environment.peerServer(),
+            metadata,
+            client,
+            heartbeat);
+    new ConnectionWarmer(cluster, loop).start();
+    return cluster;
   }
 
   @Override
@@ -120,6 +129,7 @@ public final class Master implements LeadershipListener {
         _ -> {
           logger.info("This coordinator is the master in epoch={}", newTerm.getImage().epoch());
           activeMaster = new ActiveMaster(newTerm);
+          dispatchEarlyCalls();
         });
   }
 
@@ -140,6 +150,13 @@ public final class Master implements LeadershipListener {
     activeMaster = null;
     List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
+    dispatchEarlyCalls();
+  }
+
+  private void dispatchEarlyCalls() {
+    List<Runnable> calls = List.copyOf(earlyCalls);
+    earlyCalls.clear();
+    calls.forEach(Runnable::run);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void register(
@@ -159,7 +176,11 @@ public final class Master implements LeadershipListener {
       Handler<Q, R> handler, Q request, CompletableFuture<R> callerReply) {
     ActiveMaster master = activeMaster;
     if (master == null) {
-      refuseAsNotMaster(callerReply);
+      if (term == null) {
+        refuseAsNotMaster(callerReply);
+      } else {
+        earlyCalls.add(() -> dispatchRequest(handler, request, callerReply));
+      }
       return;
     }
     // Only the loop completes this future, whereas the caller's can time out on any thread.

@@ -121,7 +121,9 @@ public final class LoadGatherer implements LoadCommitter {
   private CompletableFuture<Probe> answerProbe(Probe probe) {
     return switch (context.cluster().health().getJournalStatus().state()) {
       case LEADER, FOLLOWER, OBSERVER -> CompletableFuture.completedFuture(probe);
-      case NO_LEADER, RECOVERING, FAILED ->
+      // An election must not fail the probe: every forwarded load would then be written twice.
+      case NO_LEADER -> context.cluster().metadata().awaitReadBarrier().thenApply(_ -> probe);
+      case RECOVERING, FAILED ->
           CompletableFuture.failedFuture(
               new YardmasterException(ErrorCode.UNAVAILABLE, "This coordinator has no master"));
     };

@@ -42,6 +42,7 @@ public final class Term {
   private final long raftTerm;
   private final Runnable restartHandler;
   private final JournalWriter journalWriter;
+  private final OrderGate orderGate;
   private final Map<String, Alert> alerts = new TreeMap<>();
   private boolean closed;
 
@@ -51,6 +52,7 @@ public final class Term {
     this.raftTerm = raftTerm;
     this.restartHandler = restartHandler;
     journalWriter = new JournalWriter(environment, raftTerm, this::execute);
+    orderGate = new OrderGate(journalWriter.getImage().nodes().size());
   }
 
   public static boolean isAccepted(Outcome outcome) {
@@ -113,10 +115,25 @@ public final class Term {
       execute(() -> callback.accept(Reply.newBuilder().setMessage("The node was dropped").build()));
       return;
     }
-    Lane lane = request.hasHeartbeat() ? Lane.HEARTBEAT : Lane.ORDER;
+    Request message = request.build();
+    if (message.hasHeartbeat()) {
+      sendRequest(
+          node,
+          Lane.HEARTBEAT,
+          message,
+          timeout,
+          callback.andThen(_ -> orderGate.releaseOrders(node.getId())));
+    } else {
+      orderGate.sendOrHold(
+          node.getId(), () -> sendRequest(node, Lane.ORDER, message, timeout, callback));
+    }
+  }
+
+  private void sendRequest(
+      StorageNode node, Lane lane, Request request, Duration timeout, Consumer<Reply> callback) {
     environment
         .storageClient()
-        .call(node.getAddress(), lane, request.build(), timeout)
+        .call(node.getAddress(), lane, request, timeout)
         .whenComplete(
             (reply, failure) ->
                 execute(

@@ -1,0 +1,33 @@
+package io.yardmaster.master.client;
+
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.rpc.Lane;
+import java.time.Duration;
+
+/**
+ * Keeps a coordinator connected to every live node and coordinator. Otherwise a new master would
+ * open two connections per node, and a restarted coordinator two more, while loads wait.
+ */
+public record ConnectionWarmer(ClusterContext cluster, EventLoop loop) {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  public void start() {
+    loop.execute(this::openConnections);
+  }
+
+  private void openConnections() {
+    loop.schedule(INTERVAL, this::openConnections);
+    for (StorageNode node : cluster.metadata().getImage().nodes().values()) {
+      if (cluster.health().isNodeAlive(node.getId())) {
+        for (Lane lane : Lane.values()) {
+          cluster.storageClient().connectToNode(node.getAddress(), lane);
+        }
+      }
+    }
+    cluster
+        .health()
+        .getLiveCoordinators()
+        .forEach(peer -> cluster.peerClient().connectToPeer(peer.getRpcAddress()));
+  }
+}

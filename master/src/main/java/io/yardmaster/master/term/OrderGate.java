@@ -1,0 +1,48 @@
+package io.yardmaster.master.term;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a term's orders to a node until the first heartbeat to it has ended. Only a heartbeat
+ * raises the epoch (O1), so an earlier order would be refused and then wait for its backoff.
+ */
+final class OrderGate {
+  private static final Logger logger = LoggerFactory.getLogger(OrderGate.class);
+
+  private final int initialNodeCount;
+  private final LongSet openNodeIds = new LongOpenHashSet();
+  private final Long2ObjectMap<List<Runnable>> heldOrdersByNode = new Long2ObjectOpenHashMap<>();
+
+  OrderGate(int initialNodeCount) {
+    this.initialNodeCount = initialNodeCount;
+  }
+
+  void sendOrHold(long nodeId, Runnable sendOrder) {
+    if (openNodeIds.contains(nodeId)) {
+      sendOrder.run();
+    } else {
+      heldOrdersByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(sendOrder);
+    }
+  }
+
+  /** Call it after each heartbeat, whatever its outcome. */
+  void releaseOrders(long nodeId) {
+    if (!openNodeIds.add(nodeId)) {
+      return;
+    }
+    if (openNodeIds.size() == initialNodeCount) {
+      logger.info("The first heartbeats to all {} nodes have ended", initialNodeCount);
+    }
+    List<Runnable> heldOrders = heldOrdersByNode.remove(nodeId);
+    if (heldOrders != null) {
+      heldOrders.forEach(Runnable::run);
+    }
+  }
+}
