@@ -56,7 +56,7 @@ class MaintenanceTest {
   }
 
   @Test
-  void refusesNoLoadWhileNodesAndCoordinatorsAreReplaced() {
+  void refusesNoRequestWhileNodesAndCoordinatorsAreReplaced() {
     runMaintenance(TestCluster.builder());
   }
 
@@ -81,6 +81,7 @@ class MaintenanceTest {
               + RequestSummary.summarizeLog(result.queries(), result)
               + result.queries().getErrorKinds());
       assertThat(result.loads().getErrorKinds()).isEmpty();
+      assertThat(result.queries().getErrorKinds()).isEmpty();
     }
   }
 
@@ -116,7 +117,6 @@ class MaintenanceTest {
         || counts.getMax() > counts.getAverage() * (1 + BALANCE_TOLERANCE);
   }
 
-  /** The old voter stops before it is dropped, because a non-member cannot finish its loads. */
   private void replaceVoter() {
     Member oldVoter = cluster.getCoordinators().getLast();
     alterSystem("TRANSFER MASTER TO", cluster.getCoordinators().getFirst());
@@ -126,8 +126,9 @@ class MaintenanceTest {
         newVoter + " to start",
         () -> contentOf(newVoter.logFile().toFile(), UTF_8).contains("listens on"));
     alterSystem("ADD FOLLOWER", newVoter);
-    stopMember(oldVoter);
     alterSystem("DROP FOLLOWER", oldVoter);
+    Polling.requireWithin(
+        TIMEOUT, oldVoter + " to exit", () -> !cluster.getProcess(oldVoter).isRunning());
   }
 
   private void restartCoordinators() {

@@ -33,6 +33,12 @@ public record CoordinatorClient(
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
+  /** The release archive has MariaDB's driver in place of MySQL's, which is under the GPL. */
+  private static final String JDBC_SCHEME =
+      CoordinatorClient.class.getResource("/com/mysql/cj/jdbc/Driver.class") == null
+          ? "mariadb"
+          : "mysql";
+
   /** The reply of {@code /api/health}. */
   public record Health(String role, int coordinatorCount, int nodeCount, int onlineNodeCount) {
     public static final Health UNAVAILABLE = new Health("unavailable", 0, 0, 0);
@@ -53,8 +59,9 @@ public record CoordinatorClient(
 
   public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:mysql://%s/?connectTimeout=%d&socketTimeout=%d&enableEscapeProcessing=false"
-            .formatted(mysqlAddress, CONNECT_TIMEOUT.toMillis(), REQUEST_TIMEOUT.toMillis()),
+        "jdbc:%s://%s/?connectTimeout=%d&socketTimeout=%d&enableEscapeProcessing=false"
+            .formatted(
+                JDBC_SCHEME, mysqlAddress, CONNECT_TIMEOUT.toMillis(), REQUEST_TIMEOUT.toMillis()),
         user,
         password);
   }

@@ -154,6 +154,7 @@ public final class ReportReconciler {
     } else {
       term.raiseAlert(
           alertKey,
+          current -> current.nodes().containsKey(nodeId),
           "nodeId=%d holds %d replicas that this cluster never placed, of tablets such as %s"
               .formatted(
                   nodeId,

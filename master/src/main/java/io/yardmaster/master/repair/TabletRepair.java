@@ -335,6 +335,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       context.divergedBuckets().put(key.partitionId(), key.bucket());
       term.raiseAlert(
           alertKey,
+          image -> image.partitions().containsKey(key.partitionId()),
           "Loads into partitionId=%d are stopped: tabletId=%d on nodeId=%d has version=%d, which the journal never committed"
               .formatted(key.partitionId(), tablet.id(), replica.nodeId(), maxVersion));
     } else if (step instanceof Finish

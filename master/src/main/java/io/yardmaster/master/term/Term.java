@@ -194,10 +194,6 @@ public final class Term {
     }
   }
 
-  public void raiseAlert(String key, String message) {
-    raiseAlert(key, _ -> true, message);
-  }
-
   public void clearAlert(String key) {
     alerts.remove(key);
   }
