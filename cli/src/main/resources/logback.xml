@@ -8,7 +8,6 @@
     </encoder>
   </appender>
   <logger name="io.yardmaster" level="${yardmaster.log.level:-INFO}"/>
-  <logger name="yardmaster" level="INFO"/>
   <!-- It warns three times a second about each dead peer; the journal reports that once. -->
   <logger name="com.alipay.sofa.jraft" level="ERROR"/>
   <root level="WARN">

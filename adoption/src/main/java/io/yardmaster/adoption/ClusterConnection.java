@@ -106,12 +106,7 @@ public final class ClusterConnection implements AutoCloseable {
   /** Journals an idempotent record through the master. A refusal throws. */
   @CanIgnoreReturnValue
   public Outcome proposeRecord(JournalRecord.Builder record) {
-    Outcome outcome = callAny(MasterMethods.PROPOSE, record.build()).getOutcome();
-    if (!outcome.getErrorCode().isEmpty()) {
-      throw new YardmasterException(
-          ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
-    }
-    return outcome;
+    return MasterMethods.requireAccepted(callAny(MasterMethods.PROPOSE, record.build()));
   }
 
   /** Returns whether the master made the transaction visible within {@code timeout}. */

@@ -6,31 +6,27 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.JournalAdministration;
 import io.yardmaster.server.Coordinator;
 import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** The commands that act on one coordinator, named by its configuration file. */
 final class CoordinatorCommands {
   private CoordinatorCommands() {}
 
   abstract static class ConfiguredCommand implements Runnable {
-    @Option(
-        names = "--config",
-        required = true,
-        paramLabel = "FILE",
-        description = "The coordinator's configuration file.")
-    Path configFile = Path.of("");
+    @CommandLine.Spec
+    CommandLine.Model.CommandSpec command = CommandLine.Model.CommandSpec.create();
 
-    Settings loadSettings() {
-      return Settings.load(configFile);
-    }
+    @Mixin ConfigOption config = new ConfigOption();
   }
 
   @Command(name = "coordinator", description = "Runs one coordinator in the foreground.")
   static final class Run extends ConfiguredCommand {
     @Override
     public void run() {
-      Coordinator coordinator = Coordinator.start(loadSettings());
+      Coordinator coordinator = Coordinator.start(config.loadSettings());
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "shutdown"));
       coordinator.awaitRemoval();
     }
@@ -42,9 +38,14 @@ final class CoordinatorCommands {
   static final class Bootstrap extends ConfiguredCommand {
     @Override
     public void run() {
-      Settings settings = loadSettings();
-      JournalAdministration.bootstrap(
-          settings.get(CoordinatorSettings.DATA_DIRECTORY), settings.get(ConsensusSettings.PEERS));
+      Settings settings = config.loadSettings();
+      Path dataDirectory = settings.get(CoordinatorSettings.DATA_DIRECTORY);
+      List<String> voters = settings.get(ConsensusSettings.PEERS);
+      JournalAdministration.bootstrap(dataDirectory, voters);
+      command
+          .commandLine()
+          .getOut()
+          .printf("Bootstrapped %s for the voters %s%n", dataDirectory.toAbsolutePath(), voters);
     }
   }
 
@@ -55,7 +56,12 @@ final class CoordinatorCommands {
   static final class ForceRecovery extends ConfiguredCommand {
     @Override
     public void run() {
-      JournalAdministration.forceRecovery(loadSettings().get(CoordinatorSettings.DATA_DIRECTORY));
+      Path dataDirectory = config.loadSettings().get(CoordinatorSettings.DATA_DIRECTORY);
+      JournalAdministration.forceRecovery(dataDirectory);
+      command
+          .commandLine()
+          .getOut()
+          .printf("The coordinator will trust the journal in %s%n", dataDirectory.toAbsolutePath());
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.command;
 
-import com.google.common.collect.Multimaps;
 import io.yardmaster.adoption.Adoption;
 import io.yardmaster.adoption.ClusterConnection;
 import io.yardmaster.adoption.LabelPreloader;
@@ -12,6 +11,7 @@ import io.yardmaster.adoption.tier.Fence;
 import io.yardmaster.adoption.tier.ProbeResult;
 import io.yardmaster.adoption.tier.Progress;
 import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.cli.ConfigOption;
 import io.yardmaster.cli.Subcommand;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -59,7 +59,7 @@ public final class AdoptCommand implements Subcommand {
               description = "An export without unfinished transactions or their labels.")
           Path manifestFile)
       throws IOException {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       checkNotInUse(cluster.fetchImage(false));
       new LabelPreloader(cluster, new Progress(command.commandLine().getErr()))
           .preloadLabels(manifestFile);
@@ -85,7 +85,7 @@ public final class AdoptCommand implements Subcommand {
               description = "A storage node, in addition to those of the manifest.")
           @Nullable List<String> addresses)
       throws IOException {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       // This also keeps a repeated command from fencing the cluster that has adopted the nodes.
       checkNotInUse(cluster.fetchImage(false));
       StorageTier tier = createTier(cluster);
@@ -112,7 +112,7 @@ public final class AdoptCommand implements Subcommand {
       description = "Lists every difference between a manifest and the nodes, and changes nothing.")
   void checkManifest(@Mixin ConfigOption config, @Mixin ManifestOptions options)
       throws IOException {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, createTier(cluster));
       reportFindings(plan.findings(), options.acceptedKinds, Integer.MAX_VALUE);
       printResult("Ready to adopt " + plan.describeContents());
@@ -124,7 +124,7 @@ public final class AdoptCommand implements Subcommand {
       description =
           "Checks a manifest against the fenced nodes, and imports it into newly bootstrapped coordinators. Repeat it if it is interrupted.")
   void runAdoption(@Mixin ConfigOption config, @Mixin ManifestOptions options) throws IOException {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       if (isAdopted(cluster.fetchImage(false), options.manifestFile)) {
         printResult("The coordinators have already adopted " + options.manifestFile);
         return;
@@ -155,7 +155,7 @@ public final class AdoptCommand implements Subcommand {
   void abortTransactions(
       @Mixin ConfigOption config,
       @Parameters(arity = "1..*", paramLabel = "TXN_ID") List<Long> txnIds) {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       MetadataImage image = cluster.fetchImage(false);
       for (long txnId : txnIds) {
         if (txnId < 1
@@ -214,31 +214,11 @@ public final class AdoptCommand implements Subcommand {
     }
   }
 
-  /** Prints the findings, and throws if any of them forbids going on. */
   private void reportFindings(
       List<Finding> findings, Set<Finding.Kind> acceptedKinds, int maxCountPerKind) {
-    List<String> refusals = new ArrayList<>();
-    Multimaps.index(findings, Finding::kind)
-        .asMap()
-        .forEach(
-            (kind, group) -> {
-              // An operator needs every txn_id, and cannot list them after the adoption.
-              int maxCount =
-                  kind == Finding.Kind.UNLISTED_TRANSACTION ? Integer.MAX_VALUE : maxCountPerKind;
-              group.stream().limit(maxCount).forEach(finding -> printResult(finding.toString()));
-              if (group.size() > maxCount) {
-                printResult(
-                    new Finding(kind, "and %d more".formatted(group.size() - maxCount)).toString());
-              }
-              if (kind.getSeverity() != Finding.Severity.NOTICE && !acceptedKinds.contains(kind)) {
-                refusals.add(group.size() + " " + kind);
-              }
-            });
-    if (!refusals.isEmpty()) {
-      throw new YardmasterException(
-          ErrorCode.CONFLICT,
-          "Found %s; nothing was changed".formatted(String.join(", ", refusals)));
-    }
+    FindingReport report = new FindingReport(findings);
+    report.printFindings(command.commandLine().getOut(), maxCountPerKind);
+    report.requireAccepted(acceptedKinds);
   }
 
   private StorageTier createTier(ClusterConnection cluster) {

@@ -3,6 +3,7 @@ package io.yardmaster.adoption.command;
 import io.yardmaster.adoption.ClusterConnection;
 import io.yardmaster.adoption.Exporter;
 import io.yardmaster.adoption.tier.Progress;
+import io.yardmaster.cli.ConfigOption;
 import io.yardmaster.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class ExportCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    try (ClusterConnection cluster = config.openConnection()) {
+    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       new Exporter(cluster, new Progress(command.commandLine().getErr()))
           .exportManifest(outputFile, allowStale);
     }

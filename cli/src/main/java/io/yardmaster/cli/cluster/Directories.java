@@ -1,5 +1,7 @@
 package io.yardmaster.cli.cluster;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +27,8 @@ public final class Directories {
 
   public static void deleteTree(Path root) {
     try {
-      for (Path path : listTree(root).reversed()) {
-        Files.delete(path);
+      if (Files.exists(root)) {
+        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     } catch (IOException e) {
       throw new ClusterException("Cannot delete " + root, e);

@@ -1,5 +1,8 @@
 package io.yardmaster.master.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.proto.AdminReply;
 import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.master.proto.AwaitVisibleRequest;
@@ -9,6 +12,7 @@ import io.yardmaster.master.proto.OutcomeReply;
 import io.yardmaster.master.proto.ThrottleRequest;
 import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.rpc.RpcMethod;
 
@@ -33,4 +37,15 @@ public final class MasterMethods {
       new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());
 
   private MasterMethods() {}
+
+  /** Returns the outcome in a reply to {@link #PROPOSE}, or throws it if it is a refusal. */
+  @CanIgnoreReturnValue
+  public static Outcome requireAccepted(OutcomeReply reply) {
+    Outcome outcome = reply.getOutcome();
+    if (!outcome.getErrorCode().isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
+    }
+    return outcome;
+  }
 }

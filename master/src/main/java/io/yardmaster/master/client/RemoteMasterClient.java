@@ -149,11 +149,7 @@ public final class RemoteMasterClient implements MasterClient {
         .call(MasterMethods.PROPOSE, record.build(), ATTEMPT_TIMEOUT, timeout)
         .thenApply(
             reply -> {
-              Outcome outcome = reply.getOutcome();
-              if (!outcome.getErrorCode().isEmpty()) {
-                throw new YardmasterException(
-                    ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
-              }
+              MasterMethods.requireAccepted(reply);
               return reply;
             });
   }
