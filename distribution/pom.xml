@@ -93,6 +93,13 @@
     <profile>
       <!-- Also builds target/yardmaster-VERSION.tar.gz. -->
       <id>release</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.mariadb.jdbc</groupId>
+          <artifactId>mariadb-java-client</artifactId>
+          <version>3.5.3</version>
+        </dependency>
+      </dependencies>
       <build>
         <finalName>yardmaster-${project.version}</finalName>
         <plugins>

@@ -22,7 +22,8 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
-        <include>protocol/SPEC.md</include>
+        <include>journal/**</include>
+        <include>protocol/*.md</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -40,6 +41,12 @@
         <include>conf/**</include>
         <include>lib/**</include>
       </includes>
+      <!-- MySQL Connector/J is under the GPL, so the benchmark that needs it stays in the checkout. -->
+      <excludes>
+        <exclude>lib/com.mysql.*</exclude>
+        <exclude>lib/io.yardmaster.benchmark-*</exclude>
+        <exclude>lib/io.yardmaster.testing-*</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>
