@@ -80,13 +80,13 @@ public final class Driver implements AutoCloseable {
   public void createTables() {
     CoordinatorClient coordinator = coordinators.getFirst();
     Warehouse.formatSetUpStatements(database).forEach(coordinator::executeSql);
-    security.grantPrivileges(coordinator, database, "hubs");
     runConcurrently(
         warehouse.getTables(),
-        table -> {
-          coordinator.executeSql(table.formatCreateStatement(database));
-          security.grantPrivileges(coordinator, database, table.name());
-        });
+        table -> coordinator.executeSql(table.formatCreateStatement(database)));
+    security.grantPrivileges(coordinator, database, "hubs");
+    warehouse
+        .getTables()
+        .forEach(table -> security.grantPrivileges(coordinator, database, table.name()));
   }
 
   public void preloadRows(double rowsPerTablet) {
