@@ -122,8 +122,7 @@ public final class Load implements AutoCloseable {
                     label,
                     request.commitOptions(),
                     createDeadline()))
-            : stream.commit(
-                buffer.takeRows(), label, request.commitOptions(), this::createDeadline);
+            : stream.commit(buffer.takeRows(), label, this::createDeadline);
     return endWith(result);
   }
 
@@ -158,7 +157,7 @@ public final class Load implements AutoCloseable {
     }
     if (buffer.getByteCount() >= CHUNK_BYTES) {
       if (stream == null) {
-        stream = new StreamingTransaction(context, converter.getSchema());
+        stream = new StreamingTransaction(context, converter.getSchema(), request.commitOptions());
       }
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }

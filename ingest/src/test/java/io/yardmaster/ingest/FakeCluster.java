@@ -71,6 +71,10 @@ final class FakeCluster implements ClusterHealth, PeerClient {
     }
   }
 
+  LoadService getService(int coordinator) {
+    return services.get(coordinator);
+  }
+
   private Load beginLoad(int coordinator, Table table, String label) {
     return services
         .get(coordinator)

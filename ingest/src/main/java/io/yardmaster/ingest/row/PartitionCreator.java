@@ -46,8 +46,7 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
     Partitioning partitioning = table.definition().getPartitioning();
     List<DataType> types =
         partitioning.getColumnIdsList().stream()
-            .map(
-                id -> table.definition().getColumns(table.getColumnIndex(id)).getColumn().getType())
+            .map(id -> table.getColumn(id).getColumn().getType())
             .toList();
     List<PartitionDefinition> definitions =
         keys.stream()

@@ -104,7 +104,7 @@ public final class PartitionRouter {
     StringJoiner description = new StringJoiner(", ");
     for (int index = 0; index < keys.getColumnCount(); index++) {
       int columnId = table.definition().getPartitioning().getColumnIds(index);
-      String name = table.definition().getColumns(table.getColumnIndex(columnId)).getName();
+      String name = table.getColumn(columnId).getName();
       description.add(name + "=" + keys.getColumn(index).getText(row));
     }
     return InvalidRowException.abbreviateText(description.toString());

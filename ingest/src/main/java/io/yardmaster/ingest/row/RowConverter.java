@@ -151,8 +151,7 @@ public final class RowConverter {
       }
     } else if (table.hasSequenceColumnId()) {
       // NULL is the lowest sequence value, so such rows would silently lose to the stored ones.
-      ColumnDefinition sequence =
-          table.getColumns(request.table().getColumnIndex(table.getSequenceColumnId()));
+      ColumnDefinition sequence = request.table().getColumn(table.getSequenceColumnId());
       if (!isInput(sequence) && !sequence.getDefaultCurrentTimestamp()) {
         throw createError(
             "The load lacks the table's sequence column %s; list it, or set function_column.sequence_col",

@@ -225,7 +225,7 @@ final class ColumnMapping {
   }
 
   private String getColumnName(int columnId) {
-    return table.definition().getColumns(table.getColumnIndex(columnId)).getName();
+    return table.getColumn(columnId).getName();
   }
 
   private static String toKey(String name) {

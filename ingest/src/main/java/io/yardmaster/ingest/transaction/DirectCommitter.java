@@ -34,7 +34,7 @@ public final class DirectCommitter implements LoadCommitter {
       WriteSchema schema, Chunk chunk, LoadLabel label, CommitOptions options, long deadlineNanos) {
     return runAttempts(
         () ->
-            LoadTransaction.begin(context, schema)
+            LoadTransaction.begin(context, LoadTransaction.Kind.ofSingleLoad(options), schema)
                 .thenComposeAsync(
                     transaction ->
                         transaction.commit(chunk, List.of(label), options, deadlineNanos),

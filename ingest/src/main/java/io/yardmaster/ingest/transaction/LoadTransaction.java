@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Comparators;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,21 +28,36 @@ public final class LoadTransaction {
 
   private static final Duration CLEANUP_TIMEOUT = Duration.ofHours(1);
 
+  /** Decides what paces a transaction's version. */
+  enum Kind {
+    /** It has waited for the version budget. */
+    GROUP,
+    SINGLE_LOAD,
+    TWO_PHASE_LOAD;
+
+    static Kind ofSingleLoad(CommitOptions options) {
+      return options.twoPhase() ? TWO_PHASE_LOAD : SINGLE_LOAD;
+    }
+  }
+
   private final TransactionContext context;
+  private final Kind kind;
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
   private boolean ended;
 
-  private LoadTransaction(TransactionContext context, WriteSchema schema, long txnId) {
+  private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
     this.context = context;
+    this.kind = kind;
     this.schema = schema;
     this.txnId = txnId;
     writer = new ReplicaWriter(context, txnId, schema);
   }
 
   /** Can be called on any thread. */
-  static CompletableFuture<LoadTransaction> begin(TransactionContext context, WriteSchema schema) {
+  static CompletableFuture<LoadTransaction> begin(
+      TransactionContext context, Kind kind, WriteSchema schema) {
     CompletableFuture<Long> allocation = context.cluster().master().allocateTxnId().copy();
     if (!allocation.isDone()) {
       context.loop().schedule(context.commitTimeout(), () -> allocation.cancel(false));
@@ -52,7 +69,7 @@ public final class LoadTransaction {
             throw new YardmasterException(
                 ErrorCode.UNAVAILABLE, "No master has granted a block of txn_ids", failure);
           }
-          return new LoadTransaction(context, schema, txnId);
+          return new LoadTransaction(context, kind, schema, txnId);
         },
         context.loop());
   }
@@ -64,7 +81,7 @@ public final class LoadTransaction {
       PartitionedRows rows,
       List<LoadLabel> labels,
       long deadlineNanos) {
-    return begin(context, schema)
+    return begin(context, Kind.GROUP, schema)
         .thenCompose(
             transaction ->
                 transaction.commit(
@@ -125,17 +142,33 @@ public final class LoadTransaction {
         .thenCompose(
             _ -> {
               context.guard().checkPartitions(chunk.partitionIds());
-              return writer.writeChunk(chunk, last, deadlineNanos);
+              Supplier<CompletableFuture<Void>> write =
+                  () -> startWrite(chunk, last, deadlineNanos);
+              return kind == Kind.GROUP
+                  ? write.get()
+                  : context
+                      .gate()
+                      .admitWrite(
+                          Collections2.filter(
+                              chunk.partitionIds(), id -> !writer.getPartitionIds().contains(id)),
+                          kind == Kind.TWO_PHASE_LOAD,
+                          deadlineNanos,
+                          write);
             });
+  }
+
+  private CompletableFuture<Void> startWrite(Chunk chunk, boolean last, long deadlineNanos) {
+    if (ended) {
+      throw new YardmasterException(
+          ErrorCode.TRANSACTION_ABORTED,
+          "txnId=%d was aborted while a chunk waited".formatted(txnId));
+    }
+    return writer.writeChunk(chunk, last, deadlineNanos);
   }
 
   /** A partition is in the image a moment before the nodes have created its replicas. */
   private CompletableFuture<?> awaitReplicas(Collection<Long> partitionIds, long deadlineNanos) {
-    Predicate<MetadataImage> hasReplicas =
-        image ->
-            partitionIds.stream()
-                .map(image.partitions()::get)
-                .allMatch(partition -> partition == null || partition.created());
+    Predicate<MetadataImage> hasReplicas = image -> image.areReplicasCreated(partitionIds);
     if (hasReplicas.test(context.getImage())) {
       return CompletableFuture.allOf();
     }

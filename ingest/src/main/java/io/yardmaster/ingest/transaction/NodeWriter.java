@@ -186,6 +186,7 @@ final class NodeWriter {
 
   private void recordResult(ReplicaWrite replica, ReplicaResult result) {
     context.observer().observeReplica(replica.partitionId, nodeId, result);
+    context.gate().observeReplica(replica.partitionId, nodeId, result);
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;
     } else if (replica.failure == null) {

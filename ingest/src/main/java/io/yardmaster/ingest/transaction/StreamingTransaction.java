@@ -13,14 +13,18 @@ import java.util.function.LongSupplier;
 public final class StreamingTransaction {
   private final TransactionContext context;
   private final WriteSchema schema;
+  private final CommitOptions options;
   private final CompletableFuture<LoadTransaction> transaction;
   private CompletableFuture<?> previousWrite;
   private long chunkNumber;
 
-  public StreamingTransaction(TransactionContext context, WriteSchema schema) {
+  public StreamingTransaction(
+      TransactionContext context, WriteSchema schema, CommitOptions options) {
     this.context = context;
     this.schema = schema;
-    transaction = LoadTransaction.begin(context, schema);
+    this.options = options;
+    transaction =
+        LoadTransaction.begin(context, LoadTransaction.Kind.ofSingleLoad(options), schema);
     previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();
@@ -39,7 +43,7 @@ public final class StreamingTransaction {
 
   /** Blocks like {@link #writeRows}, and then commits asynchronously. */
   public CompletableFuture<LoadResult> commit(
-      PartitionedRows lastRows, LoadLabel label, CommitOptions options, LongSupplier deadline) {
+      PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
     Chunk chunk = prepareChunk(lastRows);
     long deadlineNanos = deadline.getAsLong();
     return transaction

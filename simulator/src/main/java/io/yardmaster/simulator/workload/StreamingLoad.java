@@ -42,7 +42,7 @@ final class StreamingLoad {
         new TransactionContext(
             services.context(), services.process().createEventLoop(), (_, _, _) -> {});
     WriteSchema schema = WriteSchema.ofAllColumns(request.table());
-    transaction = new StreamingTransaction(context, schema);
+    transaction = new StreamingTransaction(context, schema, request.commitOptions());
     buffer = new RowBuffer(schema);
     deadline = () -> context.createDeadline(request.timeout());
   }
@@ -65,7 +65,7 @@ final class StreamingLoad {
     }
     PartitionedRows lastChunk = createChunk(rows, rows.getRowCount() - 1);
     return ready
-        .thenCompose(_ -> transaction.commit(lastChunk, label, request.commitOptions(), deadline))
+        .thenCompose(_ -> transaction.commit(lastChunk, label, deadline))
         .whenComplete((_, _) -> transaction.abort());
   }
 

@@ -1,0 +1,99 @@
+package io.yardmaster.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.PartitionVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs loads that need versions of their own against the compaction model, in virtual time. */
+class VersionGateTest {
+  private final FakeCluster cluster = new FakeCluster(3, 3);
+  private final Table table = cluster.master.createTable(2, 1, cluster.random);
+  private final List<String> refusals = new ArrayList<>();
+  private int loadCount;
+  private int highestRowsetCount;
+
+  @ParameterizedTest
+  @CsvSource({"false, 16, 200", "true, 16, 800", "false, 2, 950", "true, 2, 950"})
+  void admitsWhatReplicasCompactAndStaysBelowRowsetLimit(
+      boolean twoPhase, int compactionRate, int maxRowsetCount) {
+    cluster.nodes.forEach(node -> node.replicaCompactionRate = compactionRate);
+    sendFiftyLoadsPerSecond(twoPhase, 300);
+    cluster.master.acceptedCommits.clear();
+
+    sendFiftyLoadsPerSecond(twoPhase, 100);
+
+    System.out.printf(
+        "%d commits in 100 s, highestRowsetCount=%d%n",
+        cluster.master.acceptedCommits.size(), highestRowsetCount);
+    assertThat(cluster.master.acceptedCommits.size()).isGreaterThan(80 * compactionRate);
+    assertThat(highestRowsetCount).isLessThan(maxRowsetCount);
+    assertThat(refusals).isNotEmpty().allMatch(message -> message.contains("max_load_queue_delay"));
+  }
+
+  @Test
+  void admitsCheckpointOfThreeHundredWritersAtOnce() {
+    List<CompletableFuture<LoadResult>> results =
+        Stream.generate(() -> submitLoad(0, /* twoPhase= */ true, 0)).limit(300).toList();
+
+    cluster.loop.advanceMillis(20);
+
+    assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
+  }
+
+  @Test
+  void refusesExcessAtOnceAndDelaysNoOtherPartition() {
+    List<CompletableFuture<LoadResult>> results =
+        Stream.generate(() -> submitLoad(0, /* twoPhase= */ false, 0)).limit(300).toList();
+    CompletableFuture<LoadResult> otherPartition = submitLoad(0, /* twoPhase= */ false, 1);
+
+    cluster.loop.advanceMillis(6);
+
+    assertThat(YardmasterException.from(results.getLast().exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(otherPartition).isCompleted();
+  }
+
+  private void sendFiftyLoadsPerSecond(boolean twoPhase, int seconds) {
+    for (int index = 0; index < 50 * seconds; index++) {
+      submitLoad(index % 3, twoPhase, 0)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  refusals.add(failure.toString());
+                }
+              });
+      cluster.loop.advanceMillis(20);
+      highestRowsetCount =
+          Math.max(highestRowsetCount, cluster.nodes.getFirst().getHighestRowsetCount());
+    }
+  }
+
+  /** A read version keeps a load of one row out of groups, as a large body would. */
+  private CompletableFuture<LoadResult> submitLoad(int coordinator, boolean twoPhase, long day) {
+    LoadRequest request =
+        LoadRequest.builder(table, "loader")
+            .setLabel("load" + loadCount++)
+            .setTwoPhase(twoPhase)
+            .setReadVersions(List.of(PartitionVersion.getDefaultInstance()))
+            .build();
+    try (Load load = cluster.getService(coordinator).beginLoad(request)) {
+      load.appendRows(Batch.of(1, Vector.of(Types.BIGINT, day), Vector.of(Types.BIGINT, 1L)));
+      return load.commit();
+    }
+  }
+}
