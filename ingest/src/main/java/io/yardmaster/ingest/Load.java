@@ -8,12 +8,16 @@ import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.proto.LoadLabel;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * the replicas chunk by chunk in its own transaction, so its memory does not depend on its size.
  */
 public final class Load implements AutoCloseable {
-  private static final long CHUNK_BYTES = 1 << 20;
-  private static final long FIXED_MEMORY_BYTES = 4 * 1024;
-
-  /** The parser's batch, the buffer, and the encoded chunks that replicas have not yet taken. */
-  private static final long STREAMING_MEMORY_BYTES = 8 * CHUNK_BYTES;
 
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
@@ -42,10 +41,12 @@ public final class Load implements AutoCloseable {
   private final PartitionRouter router;
   private final TransactionContext context;
   private final LoadCommitter committer;
-  private final LoadAdmission.Reservation reservation;
+  private final LoadMemory memory;
   private final EndListener endListener;
   private final long startNanos;
   private final RowBuffer buffer;
+  private final LongSet partitionIds = new LongOpenHashSet(2);
+  private long tabletCount;
   private @Nullable StreamingTransaction stream;
   private boolean ended;
 
@@ -56,7 +57,7 @@ public final class Load implements AutoCloseable {
       PartitionRouter router,
       TransactionContext context,
       LoadCommitter committer,
-      LoadAdmission.Reservation reservation,
+      LoadMemory memory,
       EndListener endListener) {
     this.request = request;
     this.label = label;
@@ -64,7 +65,7 @@ public final class Load implements AutoCloseable {
     this.router = router;
     this.context = context;
     this.committer = committer;
-    this.reservation = reservation;
+    this.memory = memory;
     this.endListener = endListener;
     startNanos = context.loop().nanoTime();
     buffer = new RowBuffer(converter.getSchema());
@@ -83,8 +84,9 @@ public final class Load implements AutoCloseable {
    * row that does not fit the table. Blocks while partitions are created or replicas are behind.
    */
   public void appendRows(Batch rows) {
-    for (int start = 0; start < rows.getRowCount(); start += Batch.TARGET_ROW_COUNT) {
-      Batch slice = rows.slice(start, Math.min(rows.getRowCount(), start + Batch.TARGET_ROW_COUNT));
+    int sliceRowCount = getMaxBatchRowCount();
+    for (int start = 0; start < rows.getRowCount(); start += sliceRowCount) {
+      Batch slice = rows.slice(start, Math.min(rows.getRowCount(), start + sliceRowCount));
       long firstRowNumber = converter.getRowCount() + 1;
       RowSelection selection =
           new RowSelection(
@@ -96,9 +98,17 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Reserves memory for the input read so far, or throws {@code OVERLOADED}. */
-  public void reserveMemory(long inputBytes) {
-    reservation.growTo(estimateMemory(inputBytes));
+  /** Returns the account to which the caller adds what it holds for reading the input. */
+  public LoadMemory getMemory() {
+    return memory;
+  }
+
+  /** Returns how many rows to convert at once: a short input row can become a very wide one. */
+  public int getMaxBatchRowCount() {
+    return Math.clamp(
+        LoadMemory.MIN_CHUNK_BYTES / Long.BYTES / converter.getSchema().columns().size(),
+        1,
+        Batch.TARGET_ROW_COUNT);
   }
 
   /** The first half of {@link #appendRows}: returns the written columns, in the table's order. */
@@ -123,6 +133,7 @@ public final class Load implements AutoCloseable {
                     request.commitOptions(),
                     createDeadline()))
             : stream.commit(buffer.takeRows(), label, this::createDeadline);
+    memory.finishInput();
     return endWith(result);
   }
 
@@ -138,11 +149,6 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Rows exist as text, as converted columns, in the buffer, and encoded. */
-  static long estimateMemory(long rowBytes) {
-    return Math.min(FIXED_MEMORY_BYTES + 4 * rowBytes, STREAMING_MEMORY_BYTES);
-  }
-
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
     ended = true;
     return result.whenComplete(endListener::handleEnd);
@@ -150,19 +156,28 @@ public final class Load implements AutoCloseable {
 
   private void bufferRows(long partitionId, Batch rows) {
     int rowCount = rows.getRowCount();
-    if (rowCount > 1 && BatchCodec.getEncodedSize(rows) > CHUNK_BYTES) {
+    if (rowCount > 1 && BatchCodec.getEncodedSize(rows) > LoadMemory.MIN_CHUNK_BYTES) {
       bufferRows(partitionId, rows.slice(0, rowCount / 2));
       bufferRows(partitionId, rows.slice(rowCount / 2, rowCount));
       return;
     }
-    if (buffer.getByteCount() >= CHUNK_BYTES) {
+    if (memory.isChunkFull() && !memory.tryGrowChunk()) {
       if (stream == null) {
         stream = new StreamingTransaction(context, converter.getSchema(), request.commitOptions());
       }
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }
     buffer.appendRows(partitionId, rows);
-    reserveMemory(stream == null ? buffer.getByteCount() : STREAMING_MEMORY_BYTES);
+    memory.setBufferBytes(buffer.getByteCount());
+    if (partitionIds.add(partitionId)) {
+      tabletCount +=
+          PartitionGuard.getLivePartition(context.getImage(), partitionId)
+              .layout()
+              .getBucketCount();
+    }
+    if (memory.isChunkFull() || !request.commitOptions().equals(CommitOptions.UNCONDITIONAL)) {
+      memory.setTabletCount(tabletCount);
+    }
   }
 
   private long createDeadline() {

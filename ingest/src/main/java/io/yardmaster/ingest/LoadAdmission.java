@@ -22,6 +22,9 @@ final class LoadAdmission {
 
   private static final double MAX_OCCUPANCY_FOR_LARGE_LOADS = 0.7;
 
+  /** Memory that only makes a load faster is never taken from one that needs it. */
+  private static final double MAX_OCCUPANCY_FOR_SPARE_MEMORY = 0.3;
+
   private final long capacityBytes;
   private final AtomicLongMap<Long> bytesByTable = AtomicLongMap.create();
   private final AtomicLongMap<String> bytesByUser = AtomicLongMap.create();
@@ -39,6 +42,10 @@ final class LoadAdmission {
     return reservedBytes;
   }
 
+  private long getMaxBytes(double occupancy) {
+    return (long) (occupancy * capacityBytes);
+  }
+
   /** The memory of one load. */
   final class Reservation {
     private final long tableId;
@@ -50,19 +57,27 @@ final class LoadAdmission {
       this.user = user;
     }
 
-    /** Raises the reservation to at least {@code totalBytes}, or throws {@code OVERLOADED}. */
+    /**
+     * Raises the reservation to at least {@code totalBytes}. Throws {@code OVERLOADED}, or {@code
+     * LIMIT_EXCEEDED} if no retry could succeed.
+     */
     void growTo(long totalBytes) {
       synchronized (LoadAdmission.this) {
         long addedBytes = totalBytes - ownBytes;
         if (addedBytes <= 0) {
           return;
         }
+        if (totalBytes > getMaxBytes(MAX_OCCUPANCY_FOR_LARGE_LOADS)) {
+          throw new YardmasterException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The load needs requestBytes=%d, too much for max_load_memory=%d. Send fewer partitions in one load, or raise the setting"
+                  .formatted(totalBytes, capacityBytes));
+        }
         long freeBytes = capacityBytes - reservedBytes - addedBytes;
         if (bytesByTable.get(tableId) + addedBytes > TABLE_MULTIPLE_OF_FREE_BYTES * freeBytes
             || bytesByUser.get(user) + addedBytes > USER_MULTIPLE_OF_FREE_BYTES * freeBytes
             || (totalBytes > LARGE_LOAD_BYTES
-                && reservedBytes + addedBytes
-                    > (long) (MAX_OCCUPANCY_FOR_LARGE_LOADS * capacityBytes))) {
+                && reservedBytes + addedBytes > getMaxBytes(MAX_OCCUPANCY_FOR_LARGE_LOADS))) {
           throw new YardmasterException(
               ErrorCode.OVERLOADED,
               ("Cannot reserve requestBytes=%d: loads hold %d of max_load_memory=%d, of which this"
@@ -78,9 +93,24 @@ final class LoadAdmission {
       }
     }
 
-    void release() {
+    boolean tryGrowFromSpare(long totalBytes) {
       synchronized (LoadAdmission.this) {
-        addBytes(-ownBytes);
+        long addedBytes = Math.max(0, totalBytes - ownBytes);
+        boolean fits = reservedBytes + addedBytes <= getMaxBytes(MAX_OCCUPANCY_FOR_SPARE_MEMORY);
+        if (fits) {
+          addBytes(addedBytes);
+        }
+        return fits;
+      }
+    }
+
+    void release() {
+      shrinkTo(0);
+    }
+
+    void shrinkTo(long totalBytes) {
+      synchronized (LoadAdmission.this) {
+        addBytes(Math.min(0, totalBytes - ownBytes));
         bytesByTable.removeIfZero(tableId);
         bytesByUser.removeIfZero(user);
       }

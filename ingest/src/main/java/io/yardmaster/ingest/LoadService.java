@@ -34,8 +34,6 @@ import java.util.random.RandomGenerator;
  * never will (S5); {@code CONFLICT} means that one of its read versions is outdated.
  */
 public final class LoadService {
-  /** A larger load would delay its group, and a version of its own costs little per row. */
-  private static final long MAX_GROUPED_LOAD_BYTES = 512 * 1024;
 
   private final TransactionContext context;
   private final LoadAdmission admission;
@@ -84,7 +82,7 @@ public final class LoadService {
         router,
         context,
         this::commitBufferedLoad,
-        reservation,
+        new LoadMemory(reservation, converter.getSchema().columns().size()),
         (result, failure) -> {
           activeLabels.remove(label);
           reservation.release();
@@ -109,11 +107,12 @@ public final class LoadService {
     return activeLabels.contains(new LabelKey(databaseId, label));
   }
 
+  /** A large load would delay its group, and a version of its own costs little per row. */
   private CompletableFuture<LoadResult> commitBufferedLoad(BufferedLoad load) {
     boolean canShareTransaction =
         load.options().equals(CommitOptions.UNCONDITIONAL)
             && !load.getPartitionIds().isEmpty()
-            && load.rows().byteCount() <= MAX_GROUPED_LOAD_BYTES;
+            && load.rows().byteCount() < LoadMemory.MIN_CHUNK_BYTES;
     return (canShareTransaction ? gatherer : directCommitter).commitLoad(load);
   }
 
@@ -121,7 +120,7 @@ public final class LoadService {
   private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {
     long tableId = load.schema().tableId();
     LoadAdmission.Reservation reservation = admission.openReservation(tableId, "table:" + tableId);
-    reservation.growTo(Load.estimateMemory(load.rows().byteCount()));
+    reservation.growTo(LoadMemory.estimateGroupedBytes(load.rows().byteCount()));
     return groupCommitter.commitLoad(load).whenComplete((_, _) -> reservation.release());
   }
 

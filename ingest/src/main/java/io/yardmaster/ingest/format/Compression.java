@@ -15,6 +15,17 @@ public enum Compression {
   LZ4,
   DEFLATE;
 
+  /** Returns the most memory that {@link #decompressStream} holds. */
+  public long getDecoderBytes() {
+    return switch (this) {
+      case PLAIN -> 0;
+      case GZ, DEFLATE -> 64 * 1024;
+      case LZ4 -> 320 * 1024;
+      // A byte and an int for each of a block's 900,000 bytes.
+      case BZ2 -> 4_600_000;
+    };
+  }
+
   /** Accepts a body of zero bytes, which Flink sends for an empty load, and concatenated files. */
   public InputStream decompressStream(InputStream body) throws IOException {
     if (this == PLAIN) {

@@ -32,6 +32,7 @@ final class RowBatcher implements RowConsumer {
   private final StreamLoadOptions options;
   private final RowReport report;
   private final List<DataType> fieldTypes;
+  private final int maxBatchRowCount;
   private final Instant startTime = Instant.now();
   private final Map<Integer, Optional<String>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
@@ -43,6 +44,7 @@ final class RowBatcher implements RowConsumer {
     this.load = load;
     this.options = options;
     this.report = report;
+    maxBatchRowCount = load.getMaxBatchRowCount();
     fieldTypes = Collections.nCopies(mapping.getFields().names().size(), Types.STRING);
     batch = new BatchBuilder(fieldTypes);
   }
@@ -71,7 +73,7 @@ final class RowBatcher implements RowConsumer {
     batch.finishRows(1);
     lineNumbers.add(lineNumber);
     report.countRow();
-    if (batch.getRowCount() == Batch.TARGET_ROW_COUNT || batchBytes >= MAX_BATCH_BYTES) {
+    if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();
       batch = new BatchBuilder(fieldTypes, lineNumbers.size());
       batchBytes = 0;

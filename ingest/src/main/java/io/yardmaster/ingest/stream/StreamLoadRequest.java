@@ -5,12 +5,14 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * An authenticated Stream Load whose body may still be arriving.
  *
  * @param headers by lower-case name
  * @param body throws if it is truncated
+ * @param expectedBodyBytes estimates the length of the body from what has arrived
  * @param bodyTimeoutSetter told the load's timeout before the body is read
  * @param privilegeCheck throws unless the given image lets the user load into the table
  */
@@ -20,5 +22,6 @@ public record StreamLoadRequest(
     String user,
     Map<String, String> headers,
     InputStream body,
+    LongSupplier expectedBodyBytes,
     Consumer<Duration> bodyTimeoutSetter,
     Consumer<MetadataImage> privilegeCheck) {}

@@ -6,6 +6,7 @@ import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadMemory;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.format.InputFields;
@@ -106,7 +107,7 @@ public record StreamLoader(
           return earlierResult.get();
         }
         RowBatcher batcher = new RowBatcher(mapping, load, options, report);
-        readRows(options, mapping.getFields(), batcher, load);
+        readRows(options, mapping.getFields(), batcher, load.getMemory());
         batcher.finishRows();
         readMillis = stopwatch.elapsed().toMillis() - beginMillis;
         return load.commit();
@@ -114,15 +115,20 @@ public record StreamLoader(
     }
 
     private void readRows(
-        StreamLoadOptions options, InputFields fields, RowConsumer consumer, Load load)
+        StreamLoadOptions options, InputFields fields, RowConsumer consumer, LoadMemory memory)
         throws IOException {
       request.bodyTimeoutSetter().accept(options.timeout());
+      memory.addDecoder(options.compression().getDecoderBytes());
+      memory.expectInput(request.expectedBodyBytes().getAsLong());
       try (InputStream input =
           new ProxyInputStream(options.compression().decompressStream(request.body())) {
             @Override
             protected void afterRead(int readBytes) {
-              byteCount += Math.max(0, readBytes);
-              load.reserveMemory(byteCount);
+              if (readBytes > 0) {
+                byteCount += readBytes;
+                memory.expectInput(request.expectedBodyBytes().getAsLong());
+                memory.addText(readBytes);
+              }
             }
           }) {
         options.format().readRows(input, fields, consumer);

@@ -54,7 +54,7 @@ public final class PartitionGuard {
   }
 
   /** Returns the partition, or throws the retryable error of a load that raced its removal. */
-  static Partition getLivePartition(MetadataImage image, long partitionId) {
+  public static Partition getLivePartition(MetadataImage image, long partitionId) {
     Partition partition = image.partitions().get(partitionId);
     if (partition == null || image.catalog().recycleBin().containsKey(partitionId)) {
       throw new YardmasterException(

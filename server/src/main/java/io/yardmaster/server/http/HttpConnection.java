@@ -127,7 +127,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void startExchange(HttpRequest request) {
-    RequestBody body = new RequestBody(() -> channel.eventLoop().execute(this::processMessages));
+    RequestBody body =
+        new RequestBody(
+            HttpUtil.getContentLength(request, 0L),
+            () -> channel.eventLoop().execute(this::processMessages));
     current = new Exchange(request, body);
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(

@@ -23,11 +23,22 @@ public final class RequestBody extends InputStream {
   private final Runnable resumeReading;
   private final long startNanos = System.nanoTime();
   private Duration timeout = Duration.ofMinutes(1);
+  private long estimatedLength;
   private boolean complete;
   private @Nullable String failure;
 
-  RequestBody(Runnable resumeReading) {
+  /** {@code contentLength} is 0 for a chunked body. */
+  RequestBody(long contentLength, Runnable resumeReading) {
+    estimatedLength = contentLength;
     this.resumeReading = resumeReading;
+  }
+
+  /**
+   * Returns the Content-Length. For a chunked body it returns 0, and {@link Long#MAX_VALUE} once
+   * the sender has filled the buffer.
+   */
+  public synchronized long estimateLength() {
+    return estimatedLength;
   }
 
   /** Sets the time, from the start of the request, within which the whole body must arrive. */
@@ -57,6 +68,7 @@ public final class RequestBody extends InputStream {
     }
     awaitInput();
     if (!buffer.isReadable()) {
+      freeBuffer();
       return -1;
     }
     boolean wasFull = isFull();
@@ -91,6 +103,9 @@ public final class RequestBody extends InputStream {
     if (failure == null) {
       buffer.discardReadBytes().writeBytes(content);
     }
+    if (estimatedLength == 0 && isFull()) {
+      estimatedLength = Long.MAX_VALUE;
+    }
     complete = last;
     notifyAll();
   }
@@ -98,7 +113,7 @@ public final class RequestBody extends InputStream {
   /** Discards the buffered and all later bytes, and makes reads fail with {@code message}. */
   synchronized void fail(String message) {
     failure = message;
-    buffer.clear();
+    freeBuffer();
     notifyAll();
   }
 
@@ -108,5 +123,10 @@ public final class RequestBody extends InputStream {
 
   synchronized boolean isComplete() {
     return complete;
+  }
+
+  /** The request may wait seconds for its reply, and nothing accounts for this memory meanwhile. */
+  private void freeBuffer() {
+    buffer.clear().capacity(0);
   }
 }

@@ -69,6 +69,7 @@ final class StreamLoadRoutes {
             identity.user(),
             call.headers(),
             call.body(),
+            call.body()::estimateLength,
             call.body()::setTimeout,
             image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
     return loader

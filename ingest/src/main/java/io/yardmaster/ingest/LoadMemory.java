@@ -1,0 +1,127 @@
+package io.yardmaster.ingest;
+
+import io.yardmaster.ingest.format.TextRow;
+
+/**
+ * Keeps the reservation of one load at what the load holds. Its methods throw {@code OVERLOADED} if
+ * that is refused. Not thread-safe.
+ *
+ * <p>The reservation does not shrink while rows arrive, so a load whose rows stay alike is refused
+ * within its first chunk or not at all.
+ */
+public final class LoadMemory {
+  /** A load that fits one such chunk is never streamed. */
+  static final long MIN_CHUNK_BYTES = 512 * 1024;
+
+  private static final long DEFAULT_CHUNK_BYTES = 1 << 20;
+
+  /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
+  private static final long MAX_CHUNK_BYTES = 8 << 20;
+
+  /** Each chunk sends an item to each tablet, so a load into many tablets needs larger chunks. */
+  private static final long CHUNK_BYTES_PER_TABLET = 4 * 1024;
+
+  private static final long FIXED_BYTES = 4 * 1024;
+
+  /** Text is in the reader, in the current row and in the batch. */
+  private static final int TEXT_COPY_COUNT = 3;
+
+  /** Rows are in the buffer, and encoded in the chunks that replicas have not yet taken. */
+  private static final int ROW_COPY_COUNT = 4;
+
+  /** The state, items and replies of a tablet's replicas. */
+  private static final long BYTES_PER_TABLET = 1024;
+
+  /** The objects of one column of one tablet's item. */
+  private static final long BYTES_PER_ENCODED_COLUMN = 80;
+
+  private final LoadAdmission.Reservation reservation;
+  private final int columnCount;
+  private long decoderBytes;
+  private long textBytes;
+  private long rowBytes;
+
+  private long tabletCount;
+  private long chunkBytes = MIN_CHUNK_BYTES;
+
+  LoadMemory(LoadAdmission.Reservation reservation, int columnCount) {
+    this.reservation = reservation;
+    this.columnCount = columnCount;
+  }
+
+  /** Reserves in advance, so that no work is spent on a load that would be refused later. */
+  public void expectInput(long byteCount) {
+    reservation.growTo(
+        decoderBytes
+            + FIXED_BYTES
+            + (TEXT_COPY_COUNT + ROW_COPY_COUNT) * Math.min(byteCount, MIN_CHUNK_BYTES));
+  }
+
+  public void addDecoder(long byteCount) {
+    decoderBytes += byteCount;
+    reservation.growTo(estimateTotalBytes());
+  }
+
+  /**
+   * Counts input until the next {@link #setBufferBytes}. Readers drop all but a row and a batch of
+   * it.
+   */
+  public void addText(long byteCount) {
+    textBytes = Math.min(textBytes + byteCount, TextRow.MAX_BYTES);
+    reservation.growTo(estimateTotalBytes());
+  }
+
+  void setBufferBytes(long bufferBytes) {
+    textBytes = 0;
+    rowBytes = bufferBytes;
+    reservation.growTo(estimateTotalBytes());
+  }
+
+  /** For a load with a transaction of its own. A partition has only one shared one at a time. */
+  void setTabletCount(long tabletCount) {
+    this.tabletCount = tabletCount;
+    reservation.growTo(estimateTotalBytes());
+  }
+
+  /** Returns whether the buffered rows are at least a chunk. */
+  boolean isChunkFull() {
+    return rowBytes >= chunkBytes;
+  }
+
+  /** Doubles the chunk size if that makes the load faster and memory is plentiful. */
+  boolean tryGrowChunk() {
+    long preferredBytes =
+        Math.clamp(tabletCount * CHUNK_BYTES_PER_TABLET, DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    if (chunkBytes >= preferredBytes
+        || !reservation.tryGrowFromSpare(estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES))) {
+      return false;
+    }
+    chunkBytes *= 2;
+    return true;
+  }
+
+  /** Keeps only what the commit needs. */
+  void finishInput() {
+    decoderBytes = 0;
+    textBytes = 0;
+    reservation.shrinkTo(estimateTotalBytes());
+  }
+
+  /** Returns the memory of a load that waits for its group. */
+  static long estimateGroupedBytes(long rowBytes) {
+    return FIXED_BYTES + ROW_COPY_COUNT * rowBytes;
+  }
+
+  private long estimateTotalBytes() {
+    return estimateBytes(Math.min(rowBytes, chunkBytes), textBytes);
+  }
+
+  private long estimateBytes(long rowBytes, long textBytes) {
+    long encodedColumnCount = Math.min(columnCount * tabletCount, rowBytes / Long.BYTES);
+    return estimateGroupedBytes(rowBytes)
+        + decoderBytes
+        + TEXT_COPY_COUNT * textBytes
+        + BYTES_PER_TABLET * tabletCount
+        + BYTES_PER_ENCODED_COLUMN * encodedColumnCount;
+  }
+}
