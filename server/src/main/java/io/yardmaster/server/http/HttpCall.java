@@ -15,7 +15,7 @@ import java.util.Optional;
 /**
  * One HTTP request, whose body may still be arriving.
  *
- * @param headers by lower-case name; a repeated header has its last value
+ * @param headers by lower-case name; the differing values of a repeated header are joined by commas
  */
 public record HttpCall(
     Map<String, String> pathParameters,
@@ -42,9 +42,10 @@ public record HttpCall(
   static Map<String, String> decodeHeaders(HttpHeaders headers) {
     Map<String, String> decoded = new HashMap<>();
     for (Map.Entry<String, String> header : headers) {
-      decoded.put(
+      decoded.merge(
           header.getKey().toLowerCase(Locale.ROOT),
-          new String(header.getValue().getBytes(ISO_8859_1), UTF_8));
+          new String(header.getValue().getBytes(ISO_8859_1), UTF_8),
+          (earlier, later) -> earlier.equals(later) ? earlier : earlier + ", " + later);
     }
     return decoded;
   }

@@ -63,6 +63,10 @@ public final class HttpReply {
     return ofJson(status, envelope.putPOJO("data", data).put("count", 0));
   }
 
+  public HttpReply withStatus(int newStatus) {
+    return new HttpReply(newStatus, contentType, body, headers);
+  }
+
   public HttpReply withHeader(String name, String value) {
     Map<String, String> allHeaders = new LinkedHashMap<>(headers);
     allHeaders.put(name, value);

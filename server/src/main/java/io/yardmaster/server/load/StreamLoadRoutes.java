@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 /** Stream Load, and the logs of its rejected rows. */
 final class StreamLoadRoutes {
   private static final String ERROR_LOG_PATH = "/api/_load_error_log";
+
   private static final long MAX_ERROR_LOG_CHARACTERS = 8 << 20;
   private static final int ERROR_LOG_OVERHEAD = 256;
 
@@ -55,11 +56,21 @@ final class StreamLoadRoutes {
 
   void addRoutes(HttpRouter router, BasicAuthentication authentication) {
     router.addRoute(
-        "PUT", "/api/{db}/{table}/_stream_load", authentication.requireUser(this::runLoad));
+        "PUT",
+        "/api/{db}/{table}/_stream_load",
+        new KafkaConnectorRoute(authentication.requireUser(this::runLoad)));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
 
   private CompletableFuture<HttpReply> runLoad(HttpCall call, Identity identity) {
+    if (call.findHeader("content-length")
+        .or(() -> call.findHeader("transfer-encoding"))
+        .isEmpty()) {
+      // HTTP gives such a request an empty body, which would use up the label.
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The load has no body: expected the header Content-Length or Transfer-Encoding");
+    }
     String database = call.getPathParameter("db");
     String table = call.getPathParameter("table");
     StreamLoadRequest request =
