@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final HttpRouter router;
+  private final BooleanSupplier allowsKeepAlive;
 
   /** Holds at most what one socket read decodes to, because reading stops while it has entries. */
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
@@ -69,9 +71,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange current;
   private boolean draining;
 
-  HttpConnection(Channel channel, HttpRouter router) {
+  HttpConnection(Channel channel, HttpRouter router, BooleanSupplier allowsKeepAlive) {
     this.channel = channel;
     this.router = router;
+    this.allowsKeepAlive = allowsKeepAlive;
   }
 
   @Override
@@ -191,7 +194,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     exchange.state = State.REPLYING;
     exchange.body.fail("The request has been answered");
     FullHttpResponse response = reply.toResponse();
-    exchange.keepAlive = !draining && HttpUtil.isKeepAlive(exchange.request);
+    exchange.keepAlive =
+        !draining && allowsKeepAlive.getAsBoolean() && HttpUtil.isKeepAlive(exchange.request);
     HttpUtil.setKeepAlive(
         response.headers(), exchange.request.protocolVersion(), exchange.keepAlive);
     // The next request waits for this write, so a client that reads nothing has one reply queued.

@@ -39,6 +39,9 @@ public final class HttpServer implements AutoCloseable {
   private final Duration idleTimeout;
   private final Semaphore connectionSlots;
 
+  /** Never kept alive: after a burst, idle pooled connections would lock out all other clients. */
+  private final int reservedSlotCount;
+
   private final ClientListener listener;
 
   private HttpServer(Settings settings, HttpRouter router, Optional<SslContext> tls) {
@@ -46,12 +49,13 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
     tlsRequired = settings.get(SecuritySettings.CLIENT_TLS_REQUIRED);
     idleTimeout = settings.get(HttpSettings.HTTP_IDLE_TIMEOUT);
-    connectionSlots =
-        new Semaphore(
-            Math.clamp(
-                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
-                1,
-                settings.get(HttpSettings.MAX_HTTP_CONNECTIONS)));
+    int maxConnectionCount =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
+            1,
+            settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
+    connectionSlots = new Semaphore(maxConnectionCount);
+    reservedSlotCount = Math.ceilDiv(maxConnectionCount, 10);
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
@@ -100,6 +104,7 @@ public final class HttpServer implements AutoCloseable {
     pipeline.addLast(
         new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
         new HttpServerCodec(decoding),
-        new HttpConnection(channel, router));
+        new HttpConnection(
+            channel, router, () -> connectionSlots.availablePermits() >= reservedSlotCount));
   }
 }

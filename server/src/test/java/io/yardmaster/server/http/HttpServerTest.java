@@ -81,6 +81,21 @@ class HttpServerTest {
   }
 
   @Test
+  void doesNotKeepLastConnectionSlotAlive() throws IOException {
+    Settings settings =
+        Settings.DEFAULTS
+            .with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0")
+            .with(HttpSettings.MAX_HTTP_CONNECTIONS, "1");
+    try (HttpServer fullServer = HttpServer.start(settings, new HttpRouter());
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), fullServer.getPort())) {
+      client.setSoTimeout(60_000);
+      client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(client.getInputStream()).asString(UTF_8).contains("connection: close");
+    }
+  }
+
+  @Test
   void refusesMalformedRequest() throws IOException {
     sendText(PUT + "Content-Length: many\r\n\r\n");
 
