@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.format;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import io.yardmaster.common.ErrorCode;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one CSV body. Input that has two plausible meanings is rejected, never guessed at. */
 final class CsvRowReader {
-  static final String NULL_TEXT = "\\N";
+  static final Text NULL_TEXT = Text.of("\\N");
+  private static final Text DOUBLE_QUOTE = Text.of("\"");
   private static final String COMMON_SEPARATORS = ",;|\t";
 
   private final Csv format;
+  private final Text separator;
   private final InputFields fields;
   private final RowConsumer consumer;
   private final LineReader lines;
@@ -29,13 +32,14 @@ final class CsvRowReader {
   private final TextRow row;
 
   /** The current record's values, in the order of the file. */
-  private final List<@Nullable String> values = new ArrayList<>();
+  private final List<@Nullable Text> values = new ArrayList<>();
 
   /** The index in {@code fields} of each value. */
   private int[] fieldIndexes;
 
   CsvRowReader(Csv format, InputStream input, InputFields fields, RowConsumer consumer) {
     this.format = format;
+    separator = Text.of(format.columnSeparator());
     this.fields = fields;
     this.consumer = consumer;
     lines = new LineReader(input, format.lineDelimiter());
@@ -49,16 +53,24 @@ final class CsvRowReader {
 
   void readRows() throws IOException {
     long recordCount = 0;
-    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+    for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
       long lineNumber = lines.getLineNumber();
       try {
         if (lineNumber <= format.skippedLineCount()) {
           checkSkippedLine(line);
         } else if (!isBlank(line)) {
           recordCount++;
-          splitRecord(line);
+          boolean quoted = quotedParser != null && quotedParser.containsQuote(line);
+          if (quoted) {
+            // The record's further lines would overwrite this one.
+            line = line.copy();
+            splitQuotedRecord(requireNonNull(quotedParser), line.toString());
+          } else {
+            splitAtSeparators(line);
+          }
+          lines.checkEncoding();
           if (recordCount > format.headerRowCount()) {
-            fillRow(line, recordCount == 1);
+            fillRow(line, quoted, recordCount == 1);
             consumer.acceptRow(lineNumber, row);
           } else if (recordCount == 1) {
             fieldIndexes = mapHeader(line);
@@ -69,42 +81,40 @@ final class CsvRowReader {
           throw new YardmasterException(
               ErrorCode.INVALID_DATA, "Line %d: %s".formatted(lineNumber, e.getReason()), e);
         }
-        consumer.rejectRow(lineNumber, e.getReason(), line);
+        consumer.rejectRow(lineNumber, e.getReason(), line.toString());
       }
     }
   }
 
-  private boolean isBlank(String line) {
-    return line.isEmpty()
-        || (fieldIndexes.length > 1 && line.isBlank() && !line.contains(format.columnSeparator()));
+  private boolean isBlank(Text line) {
+    return line.getLength() == 0
+        || (fieldIndexes.length > 1 && line.isBlank() && line.indexOf(separator, 0) < 0);
   }
 
-  private void splitRecord(String line) throws IOException, InvalidRowException {
+  private void splitQuotedRecord(QuotedRecordParser parser, String line)
+      throws IOException, InvalidRowException {
     values.clear();
-    if (quotedParser == null || !quotedParser.containsQuote(line)) {
-      splitAtSeparators(line);
-    } else {
-      try {
-        if (!quotedParser.parseRecord(line, values)) {
-          parseMultilineRecord(quotedParser, line);
-        }
-      } catch (InvalidRowException e) {
-        lines.checkEncoding();
-        throw e;
+    try {
+      if (!parser.parseRecord(line, values)) {
+        parseMultilineRecord(parser, line);
       }
+    } catch (InvalidRowException e) {
+      lines.checkEncoding();
+      throw e;
     }
-    lines.checkEncoding();
   }
 
-  private void splitAtSeparators(String line) {
-    String separator = format.columnSeparator();
+  private void splitAtSeparators(Text line) {
+    values.clear();
     int start = 0;
-    while (start <= line.length()) {
+    while (start <= line.getLength()) {
       int separatorIndex = line.indexOf(separator, start);
-      int end = separatorIndex < 0 ? line.length() : separatorIndex;
-      String value = line.substring(start, end);
-      values.add(value.equals(NULL_TEXT) ? null : value);
-      start = end + separator.length();
+      int end = separatorIndex < 0 ? line.getLength() : separatorIndex;
+      Text value = line.slice(start, end);
+      // Excess values are only counted, so that a line of separators takes little memory.
+      values.add(
+          values.size() >= fields.getCount() || value.contentEquals(NULL_TEXT) ? null : value);
+      start = end + separator.getLength();
     }
   }
 
@@ -117,10 +127,11 @@ final class CsvRowReader {
     try {
       while (record.length() <= TextRow.MAX_BYTES) {
         String terminator = lines.getTerminator();
-        String line = lines.readLine();
-        if (line == null) {
+        Text nextLine = lines.readLine();
+        if (nextLine == null) {
           break;
         }
+        String line = nextLine.toString();
         record.append(terminator).append(line);
         if (parser.closesQuote(line)) {
           if (parser.parseRecord(record.toString(), values)) {
@@ -137,7 +148,7 @@ final class CsvRowReader {
         "Lines %d to %d: %s".formatted(firstLineNumber, lines.getLineNumber(), reason));
   }
 
-  private void fillRow(String line, boolean firstRecord) throws InvalidRowException {
+  private void fillRow(Text line, boolean quoted, boolean firstRecord) throws InvalidRowException {
     checkFieldCount(line);
     if (firstRecord && namesAllFields()) {
       throw new InvalidRowException(
@@ -146,24 +157,24 @@ final class CsvRowReader {
     row.clear();
     int emptyCount = 0;
     for (int i = 0; i < fieldIndexes.length; i++) {
-      String value = values.get(i);
-      if (value != null && value.isEmpty()) {
+      Text value = values.get(i);
+      if (value != null && value.getLength() == 0) {
         emptyCount++;
       }
       row.setValue(fieldIndexes[i], value == null ? null : handleQuotes(value, i));
     }
     // Spreadsheets write an empty row like this, but so would a program a row of empty strings.
-    if (emptyCount == fieldIndexes.length
-        && (quotedParser == null || !quotedParser.containsQuote(line))) {
+    if (emptyCount == fieldIndexes.length && !quoted) {
       throw new InvalidRowException(
           "every field is empty; remove the row, write NULL as \\N, or set max_filter_ratio");
     }
   }
 
-  private String handleQuotes(String value, int valueIndex) throws InvalidRowException {
-    if (!value.startsWith("\"")) {
-      return value;
+  private Text handleQuotes(Text text, int valueIndex) throws InvalidRowException {
+    if (!text.startsWith(DOUBLE_QUOTE)) {
+      return text;
     }
+    String value = text.toString();
     boolean quoted = value.length() > 1 && value.endsWith("\"");
     // An unclosed quote is the start of a quoted field that a separator or a line break has split.
     if (format.quoteHandling() == QuoteHandling.REJECT
@@ -175,11 +186,11 @@ final class CsvRowReader {
               .formatted(fields.names().get(fieldIndexes[valueIndex]), abbreviateText(value)));
     }
     return quoted && format.quoteHandling() == QuoteHandling.TRIM
-        ? value.substring(1, value.length() - 1)
-        : value;
+        ? text.slice(1, text.getLength() - 1)
+        : text;
   }
 
-  private void checkFieldCount(String line) throws InvalidRowException {
+  private void checkFieldCount(Text line) throws InvalidRowException {
     if (values.size() != fieldIndexes.length) {
       throw new InvalidRowException(
           "the row has %d columns, expected %d; %s"
@@ -187,7 +198,8 @@ final class CsvRowReader {
     }
   }
 
-  private String suggestHeader(String line) {
+  private String suggestHeader(Text text) {
+    String line = text.toString();
     if (line.indexOf('\r') >= 0) {
       return "set the header line_delimiter:\\r if lines end with CR";
     }
@@ -209,7 +221,7 @@ final class CsvRowReader {
   }
 
   /** Maps by name. Only a client's own list of fields can rename a header's names by position. */
-  private int[] mapHeader(String line) throws InvalidRowException {
+  private int[] mapHeader(Text line) throws InvalidRowException {
     if (fields.explicit() || values.size() > fields.getCount()) {
       checkFieldCount(line);
     }
@@ -229,11 +241,10 @@ final class CsvRowReader {
                 suggestHeader(line)));
   }
 
-  private void checkSkippedLine(String line) throws InvalidRowException {
+  private void checkSkippedLine(Text line) throws InvalidRowException {
     lines.checkEncoding();
-    values.clear();
     splitAtSeparators(line);
-    if (line.indexOf('\r') >= 0) {
+    if (line.toString().indexOf('\r') >= 0) {
       throw new InvalidRowException("the skipped line contains CR; " + suggestHeader(line));
     }
     if (namesAllFields() && !Arrays.equals(findFieldIndexes(), fieldIndexes)) {
@@ -245,12 +256,15 @@ final class CsvRowReader {
 
   private boolean namesAllFields() {
     return values.size() == fields.getCount()
-        && values.stream().allMatch(value -> value != null && fields.findIndex(value) >= 0)
+        && values.stream()
+            .allMatch(value -> value != null && fields.findIndex(value.toString()) >= 0)
         && areDistinctFields(findFieldIndexes());
   }
 
   private int[] findFieldIndexes() {
-    return values.stream().mapToInt(name -> name == null ? -1 : fields.findIndex(name)).toArray();
+    return values.stream()
+        .mapToInt(name -> name == null ? -1 : fields.findIndex(name.toString()))
+        .toArray();
   }
 
   private static boolean areDistinctFields(int[] indexes) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Utf8;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
@@ -41,7 +42,7 @@ final class JsonFieldExtractor {
   private final TextRow row;
   private final List<String> unknownKeys = new ArrayList<>();
   private final Map<String, int[]> similarFieldsByKey = new HashMap<>();
-  private @Nullable String repeatedField;
+  private @Nullable String rejectionReason;
 
   JsonFieldExtractor(InputFields fields, List<JsonPath> paths) {
     this.fields = fields;
@@ -61,7 +62,7 @@ final class JsonFieldExtractor {
   TextRow extractRow(JsonParser parser) throws IOException, InvalidRowException {
     row.clear();
     unknownKeys.clear();
-    repeatedField = null;
+    rejectionReason = null;
     visitValue(parser, root);
     checkRow();
     return row;
@@ -78,6 +79,12 @@ final class JsonFieldExtractor {
 
   private Step toStep(String key) {
     return new Member(matchesByName ? key.toLowerCase(Locale.ROOT) : key);
+  }
+
+  /** Most keys are in lower case already. */
+  private @Nullable TrieNode findMember(TrieNode node, String key) {
+    TrieNode child = node.children.get(new Member(key));
+    return child == null ? node.children.get(toStep(key)) : child;
   }
 
   private void visitValue(JsonParser parser, @Nullable TrieNode node) throws IOException {
@@ -103,9 +110,15 @@ final class JsonFieldExtractor {
     }
     for (int fieldIndex : node.fieldIndexes) {
       if (row.isPresent(fieldIndex)) {
-        repeatedField = fields.names().get(fieldIndex);
+        rejectionReason =
+            "several keys match column %s; choose one in the header jsonpaths"
+                .formatted(fields.names().get(fieldIndex));
+      } else if (text != null && hasUnpairedSurrogate(text)) {
+        rejectionReason =
+            "column %s has a value with an unpaired surrogate"
+                .formatted(fields.names().get(fieldIndex));
       }
-      row.setValue(fieldIndex, text);
+      row.setValue(fieldIndex, text == null ? null : Text.of(text));
     }
     checkLength(row.getLength());
   }
@@ -113,7 +126,7 @@ final class JsonFieldExtractor {
   private void visitChildren(JsonParser parser, TrieNode node) throws IOException {
     if (parser.isExpectedStartObjectToken()) {
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-        TrieNode child = node.children.get(toStep(key));
+        TrieNode child = findMember(node, key);
         if (child == null
             && unknownKeys.size() < MAX_TRACKED_UNKNOWN_KEYS
             && key.length() <= MAX_COMPARED_KEY_LENGTH) {
@@ -147,6 +160,15 @@ final class JsonFieldExtractor {
     return text.toString();
   }
 
+  private static boolean hasUnpairedSurrogate(String text) {
+    try {
+      int _ = Utf8.encodedLength(text);
+      return false;
+    } catch (IllegalArgumentException _) {
+      return true;
+    }
+  }
+
   private static void checkLength(int length) throws StreamConstraintsException {
     if (length > TextRow.MAX_BYTES) {
       throw new StreamConstraintsException("the row exceeds maxRowBytes=" + TextRow.MAX_BYTES);
@@ -165,10 +187,8 @@ final class JsonFieldExtractor {
                   abbreviateText(unknownKeys.toString()),
                   abbreviateText(fields.names().toString())));
     }
-    if (repeatedField != null) {
-      throw new InvalidRowException(
-          "several keys match column %s; choose one in the header jsonpaths"
-              .formatted(repeatedField));
+    if (rejectionReason != null) {
+      throw new InvalidRowException(rejectionReason);
     }
     if (!matchesByName) {
       return;

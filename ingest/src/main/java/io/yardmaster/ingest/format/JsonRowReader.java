@@ -72,14 +72,14 @@ final class JsonRowReader {
   }
 
   private void readLines(LineReader lines) throws IOException {
-    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+    for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
       currentLineNumber = lines.getLineNumber();
       long previousRowCount = rowCount;
-      try (JsonParser parser = FACTORY.createParser(line)) {
+      try (JsonParser parser = line.createParser(FACTORY)) {
         lines.checkEncoding();
         readDocuments(parser);
       } catch (InvalidRowException e) {
-        consumer.rejectRow(currentLineNumber, e.getReason(), line);
+        consumer.rejectRow(currentLineNumber, e.getReason(), line.toString());
       } catch (JsonProcessingException e) {
         if (rowCount > previousRowCount) {
           // The line's earlier rows are accepted already, so it cannot be filtered as a whole.
@@ -88,7 +88,7 @@ final class JsonRowReader {
         consumer.rejectRow(
             currentLineNumber,
             "invalid JSON with read_json_by_line:true: " + describeError(e),
-            line);
+            line.toString());
       }
     }
   }

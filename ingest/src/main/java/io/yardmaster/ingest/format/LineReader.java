@@ -1,13 +1,9 @@
 package io.yardmaster.ingest.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Utf8;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +14,11 @@ final class LineReader {
   private static final int INITIAL_BUFFER_BYTES = 1024;
   private static final int STREAMING_BUFFER_BYTES = 64 * 1024;
 
+  private static final Text BYTE_ORDER_MARK = Text.of("\uFEFF");
+
   private final InputStream input;
   private final String delimiter;
-  private final byte[] delimiterBytes;
+  private final Text delimiterBytes;
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
   private int position;
   private int limit;
@@ -31,18 +29,21 @@ final class LineReader {
   LineReader(InputStream input, String delimiter) {
     this.input = input;
     this.delimiter = delimiter;
-    delimiterBytes = delimiter.getBytes(UTF_8);
+    delimiterBytes = Text.of(delimiter);
   }
 
-  /** Returns the next line without its terminator, or null at the end of the input. */
-  @Nullable String readLine() throws IOException {
+  /**
+   * Returns the next line without its terminator, or null at the end of the input. It is valid
+   * until the next call.
+   */
+  @Nullable Text readLine() throws IOException {
     int searchedBytes = 0;
     while (true) {
-      int end = findDelimiter(position + searchedBytes);
+      int end = new Text(buffer, 0, limit).indexOf(delimiterBytes, position + searchedBytes);
       if (end >= 0) {
-        return consumeLine(end, end + delimiterBytes.length);
+        return consumeLine(end, end + delimiterBytes.getLength());
       }
-      searchedBytes = Math.max(0, limit - position - delimiterBytes.length + 1);
+      searchedBytes = Math.max(0, limit - position - delimiterBytes.getLength() + 1);
       if (!fillBuffer()) {
         return position == limit ? null : consumeLine(limit, limit);
       }
@@ -69,26 +70,16 @@ final class LineReader {
     }
   }
 
-  private int findDelimiter(int start) {
-    byte firstByte = delimiterBytes[0];
-    int length = delimiterBytes.length;
-    for (int i = start; i <= limit - length; i++) {
-      if (buffer[i] == firstByte
-          && Arrays.equals(buffer, i, i + length, delimiterBytes, 0, length)) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  private String consumeLine(int end, int nextPosition) {
+  private Text consumeLine(int end, int nextPosition) {
     boolean crlf = end > position && buffer[end - 1] == '\r' && delimiter.equals("\n");
     int length = end - position - (crlf ? 1 : 0);
-    String line = new String(buffer, position, length, UTF_8);
-    wellFormed &= line.indexOf('\uFFFD') < 0 || Utf8.isWellFormed(buffer, position, length);
+    Text line = new Text(buffer, position, length);
+    wellFormed &= line.isWellFormed();
     terminator = crlf ? "\r\n" : delimiter;
     position = nextPosition;
-    return ++lineNumber == 1 && line.startsWith("\uFEFF") ? line.substring(1) : line;
+    return ++lineNumber == 1 && line.startsWith(BYTE_ORDER_MARK)
+        ? line.slice(BYTE_ORDER_MARK.getLength(), length)
+        : line;
   }
 
   private boolean fillBuffer() throws IOException {

@@ -25,12 +25,14 @@ final class QuotedRecordParser {
   private record Mask(String character, String source, String value) {}
 
   private final Quoting quoting;
+  private final Text quote;
   private final CsvReader.CsvReaderBuilder reader;
   private final List<String> maskedSequences = new ArrayList<>(List.of("\r", "\n"));
   private final @Nullable String doubledEscape;
 
   QuotedRecordParser(String columnSeparator, Quoting quoting) {
     this.quoting = quoting;
+    quote = Text.of(String.valueOf(quoting.enclose()));
     reader = CsvReader.builder().fieldSeparator(columnSeparator).quoteCharacter(quoting.enclose());
     Character escape = quoting.escape();
     doubledEscape = escape == null ? null : escape.toString().repeat(2);
@@ -40,8 +42,8 @@ final class QuotedRecordParser {
     }
   }
 
-  boolean containsQuote(String line) {
-    return line.indexOf(quoting.enclose()) >= 0;
+  boolean containsQuote(Text line) {
+    return line.indexOf(quote, 0) >= 0;
   }
 
   /** Returns whether {@code line}, which starts within quotes, ends outside them. */
@@ -59,7 +61,7 @@ final class QuotedRecordParser {
   }
 
   /** Appends the fields to {@code values}. Returns false if the record ends within quotes. */
-  boolean parseRecord(String record, List<@Nullable String> values) throws InvalidRowException {
+  boolean parseRecord(String record, List<@Nullable Text> values) throws InvalidRowException {
     List<Mask> masks = chooseMasks(record);
     String masked = record;
     for (Mask mask : masks) {
@@ -101,7 +103,7 @@ final class QuotedRecordParser {
     return masks;
   }
 
-  private @Nullable String restoreField(Field field, List<Mask> masks) throws InvalidRowException {
+  private @Nullable Text restoreField(Field field, List<Mask> masks) throws InvalidRowException {
     String text = field.text();
     for (Mask mask : masks) {
       if (field.quoted()
@@ -114,7 +116,8 @@ final class QuotedRecordParser {
       }
       text = text.replace(mask.character(), field.quoted() ? mask.value() : mask.source());
     }
-    return !field.quoted() && text.equals(CsvRowReader.NULL_TEXT) ? null : text;
+    Text value = Text.of(text);
+    return !field.quoted() && value.contentEquals(CsvRowReader.NULL_TEXT) ? null : value;
   }
 
   private static final class Collector extends AbstractBaseCsvCallbackHandler<List<Field>> {

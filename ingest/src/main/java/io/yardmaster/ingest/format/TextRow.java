@@ -8,18 +8,18 @@ public final class TextRow {
   /** The size limit of an input row. It leaves room for defaults within a protocol frame. */
   public static final int MAX_BYTES = 4 << 20;
 
-  private final @Nullable String[] values;
+  private final @Nullable Text[] values;
   private final boolean[] present;
   private int presentCount;
   private int length;
 
   TextRow(int fieldCount) {
-    values = new String[fieldCount];
+    values = new Text[fieldCount];
     present = new boolean[fieldCount];
   }
 
   /** Returns null for a field that is NULL or missing. */
-  public @Nullable String getValue(int fieldIndex) {
+  public @Nullable Text getValue(int fieldIndex) {
     return values[fieldIndex];
   }
 
@@ -27,7 +27,7 @@ public final class TextRow {
     return present[fieldIndex];
   }
 
-  /** Returns the number of characters in all fields. */
+  /** Returns the number of bytes in all fields. */
   public int getLength() {
     return length;
   }
@@ -36,11 +36,11 @@ public final class TextRow {
     return presentCount == 0;
   }
 
-  void setValue(int fieldIndex, @Nullable String value) {
+  void setValue(int fieldIndex, @Nullable Text value) {
     values[fieldIndex] = value;
     present[fieldIndex] = true;
     presentCount++;
-    length += value == null ? 0 : value.length();
+    length += value == null ? 0 : value.getLength();
   }
 
   void clear() {

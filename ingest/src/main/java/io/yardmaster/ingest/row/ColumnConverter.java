@@ -51,23 +51,39 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
 
   private Vector castValues(Vector values, RowSelection selection) {
     VectorBuilder converted = new VectorBuilder(column.getColumn().getType(), values.size());
+    boolean isText = Types.isString(values.getType());
+    CanonicalText.Parser parser =
+        CanonicalText.createParser(converted.getType(), column.getDatetimePrecision());
     for (int row = 0; row < values.size(); row++) {
-      Object source = values.getObject(row);
-      // Files spell a missing number or date as an empty field.
-      if (source == null || source.equals("")) {
-        converted.appendNull();
-        continue;
+      long slot = CanonicalText.UNPARSED;
+      if (isText) {
+        int start = values.getStringOffset(row);
+        slot =
+            parser.parseSlot(values.getStringBytes(), start, start + values.getStringLength(row));
       }
-      Object value = castValue(source, values.getType());
-      if (value instanceof LocalDateTime dateTime) {
-        value = roundDateTime(dateTime);
+      if (slot == CanonicalText.UNPARSED) {
+        converted.appendObject(convertValue(values, row, selection));
+      } else {
+        converted.appendLong(slot);
       }
-      if (value == null && strict) {
-        rejectValue(selection, values, row, describeExpectedForm());
-      }
-      converted.appendObject(value);
     }
     return converted.build();
+  }
+
+  private @Nullable Object convertValue(Vector values, int row, RowSelection selection) {
+    Object source = values.getObject(row);
+    // Files spell a missing number or date as an empty field.
+    if (source == null || source.equals("")) {
+      return null;
+    }
+    Object value = castValue(source, values.getType());
+    if (value instanceof LocalDateTime dateTime) {
+      value = roundDateTime(dateTime);
+    }
+    if (value == null && strict) {
+      rejectValue(selection, values, row, describeExpectedForm());
+    }
+    return value;
   }
 
   private @Nullable Object castValue(Object value, DataType sourceType) {

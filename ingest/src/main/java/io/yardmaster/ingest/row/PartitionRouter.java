@@ -11,6 +11,8 @@ import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.PartitionKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -22,11 +24,17 @@ import java.util.stream.IntStream;
 
 /** Finds the partition of each row of one load, and creates automatic partitions on the way. */
 public final class PartitionRouter {
+  private static final int MAX_CACHED_KEY_COUNT = 4096;
+
   private final PartitionCreator creator;
   private final List<Integer> keyIndexes;
 
   /** Empty if the load may write to every partition. */
   private final LongSet allowedPartitionIds = new LongOpenHashSet(0);
+
+  /** For a key of one number or time. The rows of a backfill come in any order. */
+  private final Long2ObjectMap<PartitionIndex.Entry> partitionsByKey =
+      new Long2ObjectOpenHashMap<>(4);
 
   private Table table;
 
@@ -49,7 +57,7 @@ public final class PartitionRouter {
     Optional<PartitionIndex.Entry> partition = Optional.empty();
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (!repeatsKey(keys, row)) {
-        partition = table.partitions().findByKey(createKey(keys, row));
+        partition = findPartition(keys, row);
       }
       if (!selection.isSelected(row)) {
         continue;
@@ -74,12 +82,30 @@ public final class PartitionRouter {
     List<PartitionKey> missingKeys =
         IntStream.range(0, keys.getRowCount())
             .filter(selection::isSelected)
+            .filter(row -> findPartition(keys, row).isEmpty())
             .mapToObj(row -> createKey(keys, row))
-            .filter(key -> table.partitions().findByKey(key).isEmpty())
             .toList();
     if (!missingKeys.isEmpty()) {
       table = table.withPartitions(creator.createPartitions(table, missingKeys));
+      partitionsByKey.clear();
     }
+  }
+
+  private Optional<PartitionIndex.Entry> findPartition(Batch keys, int row) {
+    if (keys.getColumnCount() != 1 || !keys.getColumn(0).hasIntegerSlots() || keys.hasNull(row)) {
+      return table.partitions().findByKey(createKey(keys, row));
+    }
+    long key = keys.getColumn(0).getLong(row);
+    if (!partitionsByKey.containsKey(key)) {
+      if (partitionsByKey.size() == MAX_CACHED_KEY_COUNT) {
+        partitionsByKey.clear();
+      }
+      table
+          .partitions()
+          .findByKey(createKey(keys, row))
+          .ifPresent(entry -> partitionsByKey.put(key, entry));
+    }
+    return Optional.ofNullable(partitionsByKey.get(key));
   }
 
   private static boolean repeatsKey(Batch keys, int row) {

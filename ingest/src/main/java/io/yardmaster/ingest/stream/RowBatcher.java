@@ -1,12 +1,12 @@
 package io.yardmaster.ingest.stream;
 
-import com.google.common.base.Utf8;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.format.RowConsumer;
+import io.yardmaster.ingest.format.Text;
 import io.yardmaster.ingest.format.TextRow;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -34,7 +34,7 @@ final class RowBatcher implements RowConsumer {
   private final List<DataType> fieldTypes;
   private final int maxBatchRowCount;
   private final Instant startTime = Instant.now();
-  private final Map<Integer, Optional<String>> defaultsByField = new HashMap<>();
+  private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
   private BatchBuilder batch;
   private long batchBytes;
@@ -51,24 +51,30 @@ final class RowBatcher implements RowConsumer {
 
   @Override
   public void acceptRow(long lineNumber, TextRow row) {
-    for (int field = 0; field < fieldTypes.size(); field++) {
-      String value = row.getValue(field);
-      if (value != null && !isStorable(value)) {
+    for (int field = 0;
+        row.getLength() > Types.MAX_STRING_BYTES && field < fieldTypes.size();
+        field++) {
+      Text value = row.getValue(field);
+      if (value != null && value.getLength() > Types.MAX_STRING_BYTES) {
         rejectRow(
             lineNumber,
-            "column %s has a value of over %d bytes, or one with an unpaired surrogate"
+            "column %s has a value of over %d bytes"
                 .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES),
-            value);
+            value.toString());
         return;
       }
     }
     for (int field = 0; field < fieldTypes.size(); field++) {
-      String value =
+      Text value =
           row.isPresent(field)
               ? row.getValue(field)
               : defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
-      batch.getColumn(field).appendObject(value);
-      batchBytes += Long.BYTES + (value == null ? 0 : value.length());
+      if (value == null) {
+        batch.getColumn(field).appendNull();
+      } else {
+        value.appendTo(batch.getColumn(field));
+      }
+      batchBytes += Long.BYTES + (value == null ? 0 : value.getLength());
     }
     batch.finishRows(1);
     lineNumbers.add(lineNumber);
@@ -115,21 +121,14 @@ final class RowBatcher implements RowConsumer {
     }
   }
 
-  private Optional<String> findDefault(int field) {
+  private Optional<Text> findDefault(int field) {
     return mapping
         .findColumnOfField(field)
         .flatMap(
             column ->
                 Optional.ofNullable(RowConverter.getDefault(column, startTime, options.timeZone()))
-                    .map(value -> TextCodec.format(value, column.getColumn().getType())));
-  }
-
-  private static boolean isStorable(String value) {
-    try {
-      return Utf8.encodedLength(value) <= Types.MAX_STRING_BYTES;
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
+                    .map(value -> TextCodec.format(value, column.getColumn().getType())))
+        .map(Text::of);
   }
 
   private static String describeRow(Batch rows, int row) {
