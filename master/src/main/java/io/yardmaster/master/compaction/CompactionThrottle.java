@@ -24,13 +24,16 @@ import java.util.TreeMap;
 public final class CompactionThrottle {
   public static final double MAX_INTERVAL_SECONDS = 4;
 
-  /** Less the noise margin, it leaves room for the imbalance that rebalancing tolerates. */
-  private static final double MAX_UTILIZATION = 0.96;
+  /** Leaves room for the imbalance that rebalancing tolerates, and lets a backlog drain. */
+  private static final double TARGET_UTILIZATION = 0.88;
 
   /** While no node is saturated the estimates rise, which corrects a capacity measured too low. */
   private static final double CAPACITY_GROWTH_PER_SECOND = 0.0003;
 
-  /** The relative change of the interval per second, for each unit of relative rate error. */
+  /**
+   * The change of the interval per second and unit of relative rate error: relative up to an
+   * interval of one second, and in seconds above it.
+   */
   private static final double GAIN = 0.2;
 
   private static final double LARGE_ERROR = 0.4;
@@ -57,6 +60,7 @@ public final class CompactionThrottle {
   private double typicalCapacity;
   private int maxMeasuredNodeCount;
   private double unsaturatedSeconds;
+  private double publishRate;
   private double intervalSeconds;
 
   /** Continues from an earlier master's {@code status}, unless this one knows better. */
@@ -82,6 +86,8 @@ public final class CompactionThrottle {
   public void recordPublishes(
       long rowsetCount, double seconds, Collection<Long> liveNodeIds, long nowNanos) {
     unsaturatedSeconds += seconds;
+    // Large tables publish once per interval, so a shorter sample is mostly noise.
+    publishRate += (rowsetCount - publishRate * seconds) / Math.max(seconds, 2 * intervalSeconds);
     meters.values().removeIf(meter -> meter.getAgeSeconds(nowNanos) > METER_RETENTION_SECONDS);
     updateCapacities();
     double uncertainty =
@@ -93,12 +99,14 @@ public final class CompactionThrottle {
     double totalCapacity =
         liveNodeIds.stream().mapToDouble(capacities::getCapacity).sum() * (1 + uncertainty);
     if (totalCapacity > 0) {
-      double targetRate = totalCapacity * (MAX_UTILIZATION - capacities.getNoiseMargin());
-      double error = Math.min(rowsetCount / seconds / targetRate - 1, 1);
+      double error = Math.min(publishRate / (totalCapacity * TARGET_UTILIZATION) - 1, 1);
       // A large excess is no noise, and every second of it takes many to drain.
       double gain = error > LARGE_ERROR ? 2 * GAIN : GAIN;
       double change =
-          gain * Math.min(seconds, 1) * error * (intervalSeconds + INTERVAL_OFFSET_SECONDS);
+          gain
+              * Math.min(seconds, 1)
+              * error
+              * Math.min(intervalSeconds + INTERVAL_OFFSET_SECONDS, 1);
       intervalSeconds = Math.clamp(intervalSeconds + change, 0, MAX_INTERVAL_SECONDS);
     }
   }
