@@ -1,6 +1,8 @@
 package io.yardmaster.server;
 
 import com.google.common.reflect.ClassPath;
+import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.master.MasterWarmUp;
 import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.PlannerWarmUp;
@@ -11,12 +13,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does the work for which a starting coordinator's first clients would otherwise wait. See
  * journal/coordinator-restart.md for what each step gains.
  */
 final class WarmUp {
+  private static final Logger logger = LoggerFactory.getLogger(WarmUp.class);
+
   /** The packages that a load or a query runs through, apart from the planner's. */
   private static final List<String> REQUEST_PACKAGES =
       List.of(
@@ -38,11 +44,12 @@ final class WarmUp {
 
   private final CompletableFuture<Void> plannerWarmUp;
 
-  /** Starts the step that needs no metadata, so that it overlaps with the journal's start. */
+  /** Starts the steps that need no metadata, so that they overlap with the journal's start. */
   WarmUp() {
     plannerWarmUp =
         CompletableFuture.runAsync(
             () -> PlannerWarmUp.planSampleQueries(new SqlTextParser()), NEW_THREAD);
+    plannerWarmUp.thenRunAsync(WarmUp::warmUpMaster, NEW_THREAD);
   }
 
   /** Completes once the coordinator has caught up with a master and its code is loaded. */
@@ -57,6 +64,16 @@ final class WarmUp {
                             plannerWarmUp,
                             CompletableFuture.runAsync(WarmUp::linkClasses, NEW_THREAD))
                         .thenCompose(_ -> catchUp(metadata)));
+  }
+
+  /** Only a later election needs this step, so no client waits for it. */
+  private static void warmUpMaster() {
+    try (ThreadEventLoop loop = new ThreadEventLoop("warm-up-master")) {
+      MasterWarmUp.commitSampleLoads(loop);
+    } catch (RuntimeException e) {
+      logger.warn(
+          "The master's warm-up failed, so a failover to this coordinator will be slower", e);
+    }
   }
 
   private static CompletableFuture<MetadataImage> catchUp(MetadataView metadata) {

@@ -1,9 +1,8 @@
-package io.yardmaster.simulator.journal;
+package io.yardmaster.metadata.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.yardmaster.metadata.history.KeyValueStore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -14,7 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The label index in memory. */
+/** A {@link KeyValueStore} for one thread, as in the simulator and the warm-up of the master. */
 public final class MemoryStore implements KeyValueStore {
   private static final String CHECKPOINT_FILE = "entries";
 
