@@ -1,5 +1,6 @@
 package io.yardmaster.master;
 
+import io.yardmaster.master.proto.ReplicaPins;
 import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -130,7 +131,12 @@ final class ActiveMaster {
     reply.complete(compaction.exchangeStatus(request));
   }
 
-  void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
+  void pinReplicas(ReplicaPins request, CompletableFuture<ReplicaPins> reply) {
+ request.getPartitionIdsList().forEach(repairs::pinReplicas);
+ reply.complete(ReplicaPins.getDefaultInstance());
+}
+
+void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->

@@ -68,7 +68,8 @@ public final class Master implements LeadershipListener {
     master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
     master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
     master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
-    master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
+    master.register(MasterMethods.PIN_REPLICAS, ActiveMaster::pinReplicas);
+master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
     environment.peerServer().registerReportHandler(master::acceptReport);
 
     Settings settings = environment.settings();

@@ -1,5 +1,8 @@
 package io.yardmaster.ingest.transaction;
 
+import com.google.common.collect.Maps;
+import io.yardmaster.master.proto.ReplicaPins;
+import io.yardmaster.master.client.MasterMethods;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -41,7 +44,10 @@ final class ReplicaWriter {
   /** Empty items keep the rowsets of an idle streaming load open (W3). */
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
-  /** Beyond either limit a slow replica is left to repair. */
+  /** Well below the time between two rounds of rebalancing. */
+private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
+
+/** Beyond either limit a slow replica is left to repair. */
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
 
   private static final long MAX_BACKGROUND_BYTES = 32 << 20;
@@ -60,7 +66,8 @@ final class ReplicaWriter {
   private int chunkCount;
   private long deadlineNanos;
   private long keepAliveNanos;
-  private boolean sealed;
+  private long pinNanos;
+private boolean sealed;
   private long backgroundBytes;
 
   ReplicaWriter(TransactionContext context, long txnId, WriteSchema schema) {
@@ -72,7 +79,8 @@ final class ReplicaWriter {
             .setPartial(schema.partial())
             .build();
     keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
-    timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
+    pinNanos = context.loop().nanoTime();
+timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
   }
 
   /**
@@ -82,8 +90,9 @@ final class ReplicaWriter {
    * @return completes when a majority of each tablet's voting replicas has everything so far
    */
   CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
-    MetadataImage image = context.getImage();
-    for (long partitionId : chunk.partitionIds()) {
+    updateLayouts();
+MetadataImage image = context.getImage();
+for (long partitionId : chunk.partitionIds()) {
       tabletsByPartition.computeIfAbsent(
           partitionId, id -> addTablets(PartitionGuard.getLivePartition(image, id)));
     }
@@ -172,6 +181,29 @@ final class ReplicaWriter {
     return replicaIds;
   }
 
+  private void updateLayouts() {
+    MetadataImage image = context.getImage();
+    tabletsByPartition.forEach(
+        (partitionId, partitionTablets) -> {
+          Partition partition = image.partitions().get(partitionId);
+          if (partition != null) {
+            partitionTablets.forEach(tablet -> tablet.updateLayout(partition.layout()));
+          }
+        });
+  }
+
+  /** Asks the master not to move the replicas that this transaction cannot spare. */
+  private void pinReplicas() {
+    updateLayouts();
+    Set<Long> partitionIds =
+        Maps.filterValues(tabletsByPartition, partition -> !partition.stream().allMatch(TabletWrite::survivesMove)).keySet();
+    ReplicaPins pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds).build();
+    if (pins.getPartitionIdsCount() > 0) {
+      String masterAddress = context.getImage().cluster().getMasterAddress();
+      context.cluster().peerClient().call(masterAddress, MasterMethods.PIN_REPLICAS, pins, PIN_INTERVAL);
+    }
+  }
+
   private List<TabletWrite> addTablets(Partition partition) {
     List<TabletWrite> added =
         IntStream.range(0, partition.layout().getBucketCount())
@@ -258,6 +290,10 @@ final class ReplicaWriter {
       keepAliveNanos = nowNanos + KEEP_ALIVE_INTERVAL.toNanos();
       sendChunk(new Chunk.Rows(Map.of()), TabletWrite::isOpen);
     }
+    if (!sealed && nowNanos - pinNanos >= 0) {
+      pinNanos = nowNanos + PIN_INTERVAL.toNanos();
+      pinReplicas();
+    }
     handleProgress(replicaFailed);
-  }
+}
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import java.util.stream.IntStream;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
@@ -29,13 +30,14 @@ final class TabletWrite {
   }
 
   private final long partitionId;
-  private final TabletLayout layout;
+  
   private final int bucket;
 
-  /** In slot order. */
+  /** The replicas at the first chunk. A later one would lack rows. */
   private final List<ReplicaWrite> replicas = new ArrayList<>(3);
 
-  private int itemCount;
+  private TabletLayout layout;
+private int itemCount;
   private long rowCount;
 
   TabletWrite(Partition partition, int bucket) {
@@ -51,6 +53,18 @@ final class TabletWrite {
       }
       replicas.add(replica);
     }
+  }
+
+  /** The commit needs a majority of the current voters (S4), and not of those at the first chunk. */
+  void updateLayout(TabletLayout currentLayout) {
+    layout = currentLayout;
+  }
+
+  /** Returns whether every replica is written, and a majority is left if one of them moves. */
+  boolean survivesMove() {
+    int firstSlot = layout.getFirstSlot(bucket);
+    return IntStream.range(firstSlot, layout.getEndSlot(bucket)).allMatch(slot -> testSlot(slot, replica -> replica.failure == null))
+        && layout.hasMajority(bucket, slot -> slot != firstSlot);
   }
 
   List<ReplicaWrite> getReplicas() {
@@ -97,7 +111,7 @@ final class TabletWrite {
       return;
     }
     ErrorCode code = ErrorCode.REPLICA_UNAVAILABLE;
-    StringJoiner causes = new StringJoiner("; ");
+    StringJoiner causes = new StringJoiner("; ").setEmptyValue("they were replaced during the load");
     for (ReplicaWrite replica : replicas) {
       if (replica.failure != null) {
         causes.add("nodeId=%d: %s".formatted(replica.nodeId, replica.failure.getMessage()));
@@ -114,6 +128,15 @@ final class TabletWrite {
 
   private boolean hasMajority(Predicate<ReplicaWrite> test) {
     return layout.hasMajority(
-        bucket, slot -> test.test(replicas.get(slot - layout.getFirstSlot(bucket))));
+        bucket, slot -> testSlot(slot, test));
+  }
+
+  private boolean testSlot(int slot, Predicate<ReplicaWrite> test) {
+    for (ReplicaWrite replica : replicas) {
+      if (replica.replicaId == layout.getReplicaId(slot)) {
+        return test.test(replica);
+      }
+    }
+    return false;
   }
 }

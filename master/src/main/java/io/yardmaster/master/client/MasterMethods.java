@@ -1,5 +1,6 @@
 package io.yardmaster.master.client;
 
+import io.yardmaster.master.proto.ReplicaPins;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -36,7 +37,9 @@ public final class MasterMethods {
   public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =
       new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());
 
-  private MasterMethods() {}
+  public static final RpcMethod<ReplicaPins, ReplicaPins> PIN_REPLICAS = new RpcMethod<>("master.pin_replicas", ReplicaPins.parser(), ReplicaPins.parser());
+
+private MasterMethods() {}
 
   /** Returns the outcome in a reply to {@link #PROPOSE}, or throws it if it is a refusal. */
   @CanIgnoreReturnValue

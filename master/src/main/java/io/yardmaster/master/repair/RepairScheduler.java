@@ -1,5 +1,7 @@
 package io.yardmaster.master.repair;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
@@ -40,7 +42,8 @@ import org.slf4j.LoggerFactory;
 public final class RepairScheduler {
   private static final Logger logger = LoggerFactory.getLogger(RepairScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final int TABLETS_PER_TASK = 256;
+  private static final Duration PIN_DURATION = Duration.ofSeconds(4);
+private static final int TABLETS_PER_TASK = 256;
 
   private enum Priority {
     /** Loads wait for the partition, or the tablet has no live majority. */
@@ -66,7 +69,8 @@ public final class RepairScheduler {
   private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
 
-  private int runningMoveCount;
+  private final Multiset<Long> pinnedPartitionIds = HashMultiset.create();
+private int runningMoveCount;
 
   public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
     this.term = term;
@@ -146,6 +150,15 @@ public final class RepairScheduler {
     return context.divergedBuckets().containsKey(partitionId);
   }
 
+  /**
+   * Starts no rebalancing move in the partition for a few seconds. A new replica lacks the rows that
+   * an open transaction has written, so one move too many would cost that transaction its majority.
+   */
+  public void pinReplicas(long partitionId) {
+    pinnedPartitionIds.add(partitionId);
+    term.schedule(PIN_DURATION, () -> pinnedPartitionIds.remove(partitionId));
+  }
+
   public RepairStatus getStatus() {
     int waitingCount =
         requestedTablets.size()
@@ -196,7 +209,7 @@ public final class RepairScheduler {
         && runningMoveCount < maxConcurrentMoves
         && !queuedMoves.isEmpty()) {
       Move move = queuedMoves.remove();
-      if (!runningRepairs.containsKey(move.tablet())) {
+      if (!runningRepairs.containsKey(move.tablet()) && !pinnedPartitionIds.contains(move.tablet().partitionId())) {
         startRepair(move.tablet(), move);
       }
     }
