@@ -56,6 +56,20 @@ class VersionGateTest {
   }
 
   @Test
+  void rowsetsOfCheckpointDelaySmallLoadsByLessThanOneSecond() {
+    for (int writer = 0; writer < 300; writer++) {
+      submitLoad(0, /* twoPhase= */ true, 0);
+    }
+
+    for (int second = 0; second < 20; second++) {
+      CompletableFuture<LoadResult> result = cluster.submitLoad(0, table, "small" + second, 1, 0);
+      cluster.loop.advanceMillis(1_000);
+
+      assertThat(result).isCompleted();
+    }
+  }
+
+  @Test
   void refusesExcessAtOnceAndDelaysNoOtherPartition() {
     List<CompletableFuture<LoadResult>> results =
         Stream.generate(() -> submitLoad(0, /* twoPhase= */ false, 0)).limit(300).toList();

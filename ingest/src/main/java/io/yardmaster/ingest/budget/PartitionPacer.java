@@ -30,7 +30,10 @@ final class PartitionPacer {
   /** Counts drop in steps, as merges end. The level follows slowly, which keeps the pace even. */
   private static final double LEVEL_DECAY_SECONDS = 4;
 
-  /** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
+  /** Longer than a rowset stays unmerged on a replica that keeps up. */
+private static final double OWN_VERSION_DECAY_SECONDS = 60;
+
+/** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
   private static final int MAX_VERSION_LAG = 32;
 
   private static final long CURRENT_REPLY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -39,6 +42,7 @@ final class PartitionPacer {
   private final Long2ObjectMap<ReplicaHistory> replicas = new Long2ObjectLinkedOpenHashMap<>();
   private int rowsetLimit = Integer.MAX_VALUE;
   private double level;
+private double ownVersionCount;
   private long versionNanos;
 
   PartitionPacer(long nowNanos) {
@@ -66,10 +70,13 @@ final class PartitionPacer {
             .filter(replica -> newestVersion - replica.getVersion() <= MAX_VERSION_LAG)
             .mapToInt(ReplicaHistory::getRowsetCount)
             .summaryStatistics();
-    double observedLevel =
-        Math.max(counts.getAverage(), SINGLE_REPLICA_WEIGHT * counts.getMax())
+    double elapsedSeconds = Math.max(0, startNanos - versionNanos) / 1e9;
+    ownVersionCount = 1 + ownVersionCount * Math.exp(-elapsedSeconds / OWN_VERSION_DECAY_SECONDS);
+    // The rest are from loads with versions of their own, which slower groups would not reduce.
+    double ownRowsetCount = Math.min(counts.getAverage(), UNPACED_LEVEL + ownVersionCount);
+    double observedLevel = Math.max(ownRowsetCount, SINGLE_REPLICA_WEIGHT * counts.getMax())
             * Math.max(1, LEVEL_AT_ROWSET_LIMIT / rowsetLimit);
-    double decay = Math.exp((versionNanos - startNanos) / 1e9 / LEVEL_DECAY_SECONDS);
+    double decay = Math.exp(-elapsedSeconds / LEVEL_DECAY_SECONDS);
     level = observedLevel + Math.max(0, level - observedLevel) * decay;
     versionNanos = startNanos;
   }
