@@ -13,10 +13,11 @@ public final class LoadMemory {
   /** A load that fits one such chunk is never streamed. */
   static final long MIN_CHUNK_BYTES = 512 * 1024;
 
-  private static final long DEFAULT_CHUNK_BYTES = 1 << 20;
+  /** Also the largest load that shares a transaction. */
+static final long DEFAULT_CHUNK_BYTES = 1 << 20;
 
   /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
-  private static final long MAX_CHUNK_BYTES = 8 << 20;
+  private static final long MAX_CHUNK_BYTES = 4 << 20;
 
   /** Each chunk sends an item to each tablet, so a load into many tablets needs larger chunks. */
   private static final long CHUNK_BYTES_PER_TABLET = 4 * 1024;

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest;
 
+import java.util.concurrent.Executor;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Gauge;
@@ -45,8 +46,13 @@ public final class LoadService {
   private final LoadMetrics metrics;
   private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
 
-  /** {@code random} must be seeded differently in each process. */
-  public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
+  /** Runs everything on {@code loop}, as a simulation must. */
+public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
+ this(cluster, loop, loop, random);
+}
+
+/** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
+public LoadService(ClusterContext cluster, EventLoop loop, Executor workers, RandomGenerator random) {
     this.random = new Random(random.nextLong());
     long maxLoadMemory = cluster.settings().get(IngestSettings.MAX_LOAD_MEMORY);
     admission =
@@ -55,7 +61,7 @@ public final class LoadService {
         .baseUnit("bytes")
         .register(cluster.meterRegistry());
     VersionBudget budget = new VersionBudget(cluster, loop);
-    context = new TransactionContext(cluster, loop, budget);
+    context = new TransactionContext(cluster, loop, workers, budget);
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, budget);
     gatherer = new LoadGatherer(context, groupCommitter, this::commitForwardedLoad);
@@ -112,7 +118,7 @@ public final class LoadService {
     boolean canShareTransaction =
         load.options().equals(CommitOptions.UNCONDITIONAL)
             && !load.getPartitionIds().isEmpty()
-            && load.rows().byteCount() < LoadMemory.MIN_CHUNK_BYTES;
+            && load.rows().byteCount() <= LoadMemory.DEFAULT_CHUNK_BYTES;
     return (canShareTransaction ? gatherer : directCommitter).commitLoad(load);
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.group;
 
+import io.yardmaster.metadata.proto.LoadLabel;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.yardmaster.common.ErrorCode;
@@ -139,12 +140,9 @@ public final class GroupCommitter implements LoadCommitter {
     List<BufferedLoad> loads = Lists.transform(group.getLoads(), QueuedLoad::load);
     // The latest deadline, so that one load with a short timeout cannot fail the others.
     long deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
-    return LoadTransaction.commitRows(
-        context,
-        group.getSchema(),
-        group.concatenateRows(),
-        Lists.transform(loads, BufferedLoad::label),
-        deadlineNanos);
+    List<LoadLabel> labels = Lists.transform(loads, BufferedLoad::label);
+    return CompletableFuture.supplyAsync(() -> group.encodeRows(context.getImage()), context.getRowExecutor(group.getRowBytes()))
+        .thenCompose(rows -> LoadTransaction.commitRows(context, group.getSchema(), rows, labels, deadlineNanos));
   }
 
   private void finishGroup(

@@ -114,7 +114,7 @@ public final class LoadGatherer implements LoadCommitter {
                   ErrorCode.UNAVAILABLE, "This coordinator's metadata is behind", failure);
             })
         .thenComposeAsync(
-            _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)), context.loop())
+            _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)), context.getRowExecutor(load.getSerializedSize()))
         .thenApply(ForwardedLoads::encodeResult);
   }
 

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.group;
 
+import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteSchema;
@@ -43,7 +45,11 @@ final class LoadGroup {
     return byteCount;
   }
 
-  WriteSchema getSchema() {
+  long getRowBytes() {
+return byteCount - (long) LABEL_BYTES * loads.size();
+}
+
+WriteSchema getSchema() {
     return getFirstLoad().load().schema();
   }
 
@@ -82,8 +88,13 @@ final class LoadGroup {
     loads.sort(Comparator.comparingLong(QueuedLoad::sequenceNumber));
   }
 
-  /** A later load's rows follow an earlier one's, so they win within the version too (R4). */
-  PartitionedRows concatenateRows() {
+  /** Can be called on any thread once the group has started. */
+Chunk encodeRows(MetadataImage image) {
+ return Chunk.Rows.encode(getSchema(), concatenateRows(), image, getFirstLoad().load().label().getAttemptId());
+}
+
+/** A later load's rows follow an earlier one's, so they win within the version too (R4). */
+  private PartitionedRows concatenateRows() {
     if (loads.size() == 1) {
       return getFirstLoad().load().rows();
     }

@@ -35,7 +35,7 @@ public sealed interface Chunk {
      *
      * @param sequenceNumber selects the bucket in a randomly distributed table
      */
-    static Rows encode(
+    public static Rows encode(
         WriteSchema schema, PartitionedRows rows, MetadataImage image, long sequenceNumber) {
       List<Integer> keyIndexes = schema.findColumnIndexes(schema.distributionColumnIds());
       Map<Long, @Nullable ColumnBatch[]> batches = new TreeMap<>();
@@ -45,21 +45,28 @@ public sealed interface Chunk {
             PartitionGuard.getLivePartition(image, entry.getKey()).layout().getBucketCount();
         @Nullable ColumnBatch[] encoded = new ColumnBatch[bucketCount];
         if (keyIndexes.isEmpty()) {
-          encoded[Math.floorMod(sequenceNumber, bucketCount)] = BatchCodec.encode(batch);
+          encoded[Math.floorMod(sequenceNumber, bucketCount)] = encodeBatch(batch);
         } else {
           int[] buckets = BucketHash.getBuckets(batch.selectColumns(keyIndexes), bucketCount);
           int[][] rowsByBucket = BucketHash.groupRows(buckets, bucketCount);
           for (int bucket = 0; bucket < bucketCount; bucket++) {
             int[] bucketRows = rowsByBucket[bucket];
             if (bucketRows.length > 0) {
-              encoded[bucket] = BatchCodec.encode(batch.retainRows(bucketRows, bucketRows.length));
+              encoded[bucket] = encodeBatch(batch.retainRows(bucketRows, bucketRows.length));
             }
           }
         }
         batches.put(entry.getKey(), encoded);
       }
       return new Rows(batches);
-    }
+}
+
+/** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */
+private static ColumnBatch encodeBatch(Batch batch) {
+ ColumnBatch encoded = BatchCodec.encode(batch);
+ int _ = encoded.getSerializedSize();
+ return encoded;
+}
 
     @Override
     public Collection<Long> partitionIds() {

@@ -78,15 +78,14 @@ public final class LoadTransaction {
   public static CompletableFuture<CommitDecision> commitRows(
       TransactionContext context,
       WriteSchema schema,
-      PartitionedRows rows,
+      Chunk rows,
       List<LoadLabel> labels,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema)
         .thenCompose(
             transaction ->
                 transaction.commit(
-                    Chunk.Rows.encode(
-                        schema, rows, context.getImage(), labels.getFirst().getAttemptId()),
+                    rows,
                     labels,
                     CommitOptions.UNCONDITIONAL,
                     deadlineNanos));

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import java.util.concurrent.Executor;
 import com.google.common.collect.Comparators;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
@@ -17,12 +18,12 @@ import java.util.function.Supplier;
 /**
  * What the transactions of one coordinator share. Its methods are thread-safe.
  *
+ * @param workers runs computations that would hold up the event loop
  * @param backgroundBytes the size of the writes that only slow replicas still need
  */
 public record TransactionContext(
     ClusterContext cluster,
-    EventLoop loop,
-    PartitionGuard guard,
+    EventLoop loop, Executor workers, PartitionGuard guard,
     VersionGate gate,
     RowsetObserver observer,
     AtomicLong backgroundBytes,
@@ -30,10 +31,14 @@ public record TransactionContext(
     Duration publishTimeout,
     Duration precommitTimeout) {
 
-  public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
-    this(
-        cluster,
-        loop,
+  /** Fewer bytes of rows take less time to process than to hand to another thread. */
+private static final long MIN_WORKER_BYTES = 64 * 1024;
+
+public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
+ this(cluster, loop, loop, observer);
+}
+
+public TransactionContext(ClusterContext cluster, EventLoop loop, Executor workers, RowsetObserver observer) { this( cluster, loop, workers,
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
         new VersionGate(cluster, loop),
         observer,
@@ -54,6 +59,11 @@ public record TransactionContext(
 
   public Duration getRemainingTime(long deadlineNanos) {
     return Duration.ofNanos(Math.max(0, deadlineNanos - loop.nanoTime()));
+  }
+
+  /** Returns where to encode or decode {@code byteCount} bytes of rows. */
+  public Executor getRowExecutor(long byteCount) {
+    return byteCount < MIN_WORKER_BYTES ? loop : workers;
   }
 
   /** Starts {@code action} on the event loop. What it throws fails the returned future. */
