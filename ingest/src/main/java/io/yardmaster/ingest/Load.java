@@ -175,7 +175,9 @@ public final class Load implements AutoCloseable {
               .layout()
               .getBucketCount();
     }
-    if (stream != null || buffer.getByteCount() > LoadMemory.DEFAULT_CHUNK_BYTES || !request.commitOptions().equals(CommitOptions.UNCONDITIONAL)) {
+    if (stream != null
+        || buffer.getByteCount() > LoadMemory.DEFAULT_CHUNK_BYTES
+        || !request.commitOptions().equals(CommitOptions.UNCONDITIONAL)) {
       memory.setTabletCount(tabletCount);
     }
   }

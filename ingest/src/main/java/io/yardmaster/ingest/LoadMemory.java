@@ -14,7 +14,7 @@ public final class LoadMemory {
   static final long MIN_CHUNK_BYTES = 512 * 1024;
 
   /** Also the largest load that shares a transaction. */
-static final long DEFAULT_CHUNK_BYTES = 1 << 20;
+  static final long DEFAULT_CHUNK_BYTES = 1 << 20;
 
   /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
   private static final long MAX_CHUNK_BYTES = 4 << 20;

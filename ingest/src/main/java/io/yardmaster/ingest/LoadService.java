@@ -1,6 +1,5 @@
 package io.yardmaster.ingest;
 
-import java.util.concurrent.Executor;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Gauge;
@@ -26,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,13 +37,13 @@ import java.util.random.RandomGenerator;
 public final class LoadService {
 
   /** Updates of the last week stay below this. */
-private static final int MIN_BACKFILL_PARTITION_COUNT = 16;
+  private static final int MIN_BACKFILL_PARTITION_COUNT = 16;
 
-private final TransactionContext context;
+  private final TransactionContext context;
   private final LoadAdmission admission;
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
-private final GroupCommitter backfillCommitter;
+  private final GroupCommitter backfillCommitter;
   private final LoadGatherer gatherer;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
@@ -51,12 +51,13 @@ private final GroupCommitter backfillCommitter;
   private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
 
   /** Runs everything on {@code loop}, as a simulation must. */
-public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
- this(cluster, loop, loop, random);
-}
+  public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
+    this(cluster, loop, loop, random);
+  }
 
-/** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
-public LoadService(ClusterContext cluster, EventLoop loop, Executor workers, RandomGenerator random) {
+  /** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
+  public LoadService(
+      ClusterContext cluster, EventLoop loop, Executor workers, RandomGenerator random) {
     this.random = new Random(random.nextLong());
     long maxLoadMemory = cluster.settings().get(IngestSettings.MAX_LOAD_MEMORY);
     admission =
@@ -69,7 +70,7 @@ public LoadService(ClusterContext cluster, EventLoop loop, Executor workers, Ran
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, budget);
     backfillCommitter = new GroupCommitter(context, budget);
-gatherer = new LoadGatherer(context, this::commitInGroup, this::commitForwardedLoad);
+    gatherer = new LoadGatherer(context, this::commitInGroup, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -133,13 +134,13 @@ gatherer = new LoadGatherer(context, this::commitInGroup, this::commitForwardedL
     LoadAdmission.Reservation reservation = admission.openReservation(tableId, "table:" + tableId);
     reservation.growTo(LoadMemory.estimateGroupedBytes(load.rows().byteCount()));
     return commitInGroup(load).whenComplete((_, _) -> reservation.release());
-}
+  }
 
-/** In the same queue, a backfill would make every load into its table wait for its write. */
-private CompletableFuture<LoadResult> commitInGroup(BufferedLoad load) {
- boolean isBackfill = load.getPartitionIds().size() >= MIN_BACKFILL_PARTITION_COUNT;
- return (isBackfill ? backfillCommitter : groupCommitter).commitLoad(load);
-}
+  /** In the same queue, a backfill would make every load into its table wait for its write. */
+  private CompletableFuture<LoadResult> commitInGroup(BufferedLoad load) {
+    boolean isBackfill = load.getPartitionIds().size() >= MIN_BACKFILL_PARTITION_COUNT;
+    return (isBackfill ? backfillCommitter : groupCommitter).commitLoad(load);
+  }
 
   private LoadLabel createLabel(LoadRequest request) {
     return LoadLabel.newBuilder().setLabel(request.label()).setAttemptId(random.nextLong()).build();

@@ -1,6 +1,5 @@
 package io.yardmaster.master;
 
-import io.yardmaster.master.proto.ReplicaPins;
 import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -18,6 +17,7 @@ import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.ClusterStatus;
 import io.yardmaster.master.proto.CoordinatorStatus;
 import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.proto.ReplicaPins;
 import io.yardmaster.master.proto.ThrottleRequest;
 import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.master.repair.ClusterSurveyor;
@@ -132,11 +132,11 @@ final class ActiveMaster {
   }
 
   void pinReplicas(ReplicaPins request, CompletableFuture<ReplicaPins> reply) {
- request.getPartitionIdsList().forEach(repairs::pinReplicas);
- reply.complete(ReplicaPins.getDefaultInstance());
-}
+    request.getPartitionIdsList().forEach(repairs::pinReplicas);
+    reply.complete(ReplicaPins.getDefaultInstance());
+  }
 
-void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
+  void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->

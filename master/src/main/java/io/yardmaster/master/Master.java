@@ -69,7 +69,7 @@ public final class Master implements LeadershipListener {
     master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
     master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
     master.register(MasterMethods.PIN_REPLICAS, ActiveMaster::pinReplicas);
-master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
+    master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
     environment.peerServer().registerReportHandler(master::acceptReport);
 
     Settings settings = environment.settings();

@@ -175,7 +175,11 @@ public final class Coordinator implements AutoCloseable {
     QueryExecutor executor =
         new DistributedQueryExecutor(cluster, addComponent(new ThreadEventLoop("query-timers")));
     LoadService loads =
-        new LoadService(cluster, addComponent(new ThreadEventLoop("ingest")), Thread::startVirtualThread, new SecureRandom());
+        new LoadService(
+            cluster,
+            addComponent(new ThreadEventLoop("ingest")),
+            Thread::startVirtualThread,
+            new SecureRandom());
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
         new SessionManager(cluster, authenticator, parser, planner, executor, loads);

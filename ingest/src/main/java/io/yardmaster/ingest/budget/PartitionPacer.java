@@ -31,9 +31,9 @@ final class PartitionPacer {
   private static final double LEVEL_DECAY_SECONDS = 4;
 
   /** Longer than a rowset stays unmerged on a replica that keeps up. */
-private static final double OWN_VERSION_DECAY_SECONDS = 60;
+  private static final double OWN_VERSION_DECAY_SECONDS = 60;
 
-/** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
+  /** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
   private static final int MAX_VERSION_LAG = 32;
 
   private static final long CURRENT_REPLY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -42,7 +42,7 @@ private static final double OWN_VERSION_DECAY_SECONDS = 60;
   private final Long2ObjectMap<ReplicaHistory> replicas = new Long2ObjectLinkedOpenHashMap<>();
   private int rowsetLimit = Integer.MAX_VALUE;
   private double level;
-private double ownVersionCount;
+  private double ownVersionCount;
   private long versionNanos;
 
   PartitionPacer(long nowNanos) {
@@ -74,7 +74,8 @@ private double ownVersionCount;
     ownVersionCount = 1 + ownVersionCount * Math.exp(-elapsedSeconds / OWN_VERSION_DECAY_SECONDS);
     // The rest are from loads with versions of their own, which slower groups would not reduce.
     double ownRowsetCount = Math.min(counts.getAverage(), UNPACED_LEVEL + ownVersionCount);
-    double observedLevel = Math.max(ownRowsetCount, SINGLE_REPLICA_WEIGHT * counts.getMax())
+    double observedLevel =
+        Math.max(ownRowsetCount, SINGLE_REPLICA_WEIGHT * counts.getMax())
             * Math.max(1, LEVEL_AT_ROWSET_LIMIT / rowsetLimit);
     double decay = Math.exp(-elapsedSeconds / LEVEL_DECAY_SECONDS);
     level = observedLevel + Math.max(0, level - observedLevel) * decay;

@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.metadata.proto.LoadLabel;
 import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.yardmaster.common.ErrorCode;
@@ -15,6 +14,7 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.proto.LoadLabel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -141,8 +141,12 @@ public final class GroupCommitter implements LoadCommitter {
     // The latest deadline, so that one load with a short timeout cannot fail the others.
     long deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
     List<LoadLabel> labels = Lists.transform(loads, BufferedLoad::label);
-    return CompletableFuture.supplyAsync(() -> group.encodeRows(context.getImage()), context.getRowExecutor(group.getRowBytes()))
-        .thenCompose(rows -> LoadTransaction.commitRows(context, group.getSchema(), rows, labels, deadlineNanos));
+    return CompletableFuture.supplyAsync(
+            () -> group.encodeRows(context.getImage()), context.getRowExecutor(group.getRowBytes()))
+        .thenCompose(
+            rows ->
+                LoadTransaction.commitRows(
+                    context, group.getSchema(), rows, labels, deadlineNanos));
   }
 
   private void finishGroup(

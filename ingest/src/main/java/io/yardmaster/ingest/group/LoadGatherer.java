@@ -114,7 +114,8 @@ public final class LoadGatherer implements LoadCommitter {
                   ErrorCode.UNAVAILABLE, "This coordinator's metadata is behind", failure);
             })
         .thenComposeAsync(
-            _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)), context.getRowExecutor(load.getSerializedSize()))
+            _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)),
+            context.getRowExecutor(load.getSerializedSize()))
         .thenApply(ForwardedLoads::encodeResult);
   }
 

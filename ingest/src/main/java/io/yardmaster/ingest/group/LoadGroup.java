@@ -1,10 +1,10 @@
 package io.yardmaster.ingest.group;
 
 import io.yardmaster.ingest.transaction.Chunk;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.MetadataImage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,10 +46,10 @@ final class LoadGroup {
   }
 
   long getRowBytes() {
-return byteCount - (long) LABEL_BYTES * loads.size();
-}
+    return byteCount - (long) LABEL_BYTES * loads.size();
+  }
 
-WriteSchema getSchema() {
+  WriteSchema getSchema() {
     return getFirstLoad().load().schema();
   }
 
@@ -89,11 +89,12 @@ WriteSchema getSchema() {
   }
 
   /** Can be called on any thread once the group has started. */
-Chunk encodeRows(MetadataImage image) {
- return Chunk.Rows.encode(getSchema(), concatenateRows(), image, getFirstLoad().load().label().getAttemptId());
-}
+  Chunk encodeRows(MetadataImage image) {
+    return Chunk.Rows.encode(
+        getSchema(), concatenateRows(), image, getFirstLoad().load().label().getAttemptId());
+  }
 
-/** A later load's rows follow an earlier one's, so they win within the version too (R4). */
+  /** A later load's rows follow an earlier one's, so they win within the version too (R4). */
   private PartitionedRows concatenateRows() {
     if (loads.size() == 1) {
       return getFirstLoad().load().rows();

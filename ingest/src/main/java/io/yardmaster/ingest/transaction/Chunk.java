@@ -59,14 +59,14 @@ public sealed interface Chunk {
         batches.put(entry.getKey(), encoded);
       }
       return new Rows(batches);
-}
+    }
 
-/** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */
-private static ColumnBatch encodeBatch(Batch batch) {
- ColumnBatch encoded = BatchCodec.encode(batch);
- int _ = encoded.getSerializedSize();
- return encoded;
-}
+    /** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */
+    private static ColumnBatch encodeBatch(Batch batch) {
+      ColumnBatch encoded = BatchCodec.encode(batch);
+      int _ = encoded.getSerializedSize();
+      return encoded;
+    }
 
     @Override
     public Collection<Long> partitionIds() {

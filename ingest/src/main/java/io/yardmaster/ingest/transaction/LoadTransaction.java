@@ -84,11 +84,7 @@ public final class LoadTransaction {
     return begin(context, Kind.GROUP, schema)
         .thenCompose(
             transaction ->
-                transaction.commit(
-                    rows,
-                    labels,
-                    CommitOptions.UNCONDITIONAL,
-                    deadlineNanos));
+                transaction.commit(rows, labels, CommitOptions.UNCONDITIONAL, deadlineNanos));
   }
 
   /** Writes a chunk other than the last. */

@@ -1,12 +1,12 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Maps;
-import io.yardmaster.master.proto.ReplicaPins;
-import io.yardmaster.master.client.MasterMethods;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
+import io.yardmaster.master.client.MasterMethods;
+import io.yardmaster.master.proto.ReplicaPins;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -45,9 +45,9 @@ final class ReplicaWriter {
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
   /** Well below the time between two rounds of rebalancing. */
-private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
 
-/** Beyond either limit a slow replica is left to repair. */
+  /** Beyond either limit a slow replica is left to repair. */
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
 
   private static final long MAX_BACKGROUND_BYTES = 32 << 20;
@@ -67,7 +67,7 @@ private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
   private long deadlineNanos;
   private long keepAliveNanos;
   private long pinNanos;
-private boolean sealed;
+  private boolean sealed;
   private long backgroundBytes;
 
   ReplicaWriter(TransactionContext context, long txnId, WriteSchema schema) {
@@ -80,7 +80,7 @@ private boolean sealed;
             .build();
     keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
     pinNanos = context.loop().nanoTime();
-timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
+    timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
   }
 
   /**
@@ -91,8 +91,8 @@ timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
    */
   CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
     updateLayouts();
-MetadataImage image = context.getImage();
-for (long partitionId : chunk.partitionIds()) {
+    MetadataImage image = context.getImage();
+    for (long partitionId : chunk.partitionIds()) {
       tabletsByPartition.computeIfAbsent(
           partitionId, id -> addTablets(PartitionGuard.getLivePartition(image, id)));
     }
@@ -196,11 +196,17 @@ for (long partitionId : chunk.partitionIds()) {
   private void pinReplicas() {
     updateLayouts();
     Set<Long> partitionIds =
-        Maps.filterValues(tabletsByPartition, partition -> !partition.stream().allMatch(TabletWrite::survivesMove)).keySet();
+        Maps.filterValues(
+                tabletsByPartition,
+                partition -> !partition.stream().allMatch(TabletWrite::survivesMove))
+            .keySet();
     ReplicaPins pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds).build();
     if (pins.getPartitionIdsCount() > 0) {
       String masterAddress = context.getImage().cluster().getMasterAddress();
-      context.cluster().peerClient().call(masterAddress, MasterMethods.PIN_REPLICAS, pins, PIN_INTERVAL);
+      context
+          .cluster()
+          .peerClient()
+          .call(masterAddress, MasterMethods.PIN_REPLICAS, pins, PIN_INTERVAL);
     }
   }
 
@@ -295,5 +301,5 @@ for (long partitionId : chunk.partitionIds()) {
       pinReplicas();
     }
     handleProgress(replicaFailed);
-}
+  }
 }

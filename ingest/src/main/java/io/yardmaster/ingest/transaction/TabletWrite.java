@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.transaction;
 
-import java.util.stream.IntStream;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one transaction's rowset on the replicas of one tablet. */
@@ -30,14 +30,14 @@ final class TabletWrite {
   }
 
   private final long partitionId;
-  
+
   private final int bucket;
 
   /** The replicas at the first chunk. A later one would lack rows. */
   private final List<ReplicaWrite> replicas = new ArrayList<>(3);
 
   private TabletLayout layout;
-private int itemCount;
+  private int itemCount;
   private long rowCount;
 
   TabletWrite(Partition partition, int bucket) {
@@ -55,7 +55,9 @@ private int itemCount;
     }
   }
 
-  /** The commit needs a majority of the current voters (S4), and not of those at the first chunk. */
+  /**
+   * The commit needs a majority of the current voters (S4), and not of those at the first chunk.
+   */
   void updateLayout(TabletLayout currentLayout) {
     layout = currentLayout;
   }
@@ -63,7 +65,8 @@ private int itemCount;
   /** Returns whether every replica is written, and a majority is left if one of them moves. */
   boolean survivesMove() {
     int firstSlot = layout.getFirstSlot(bucket);
-    return IntStream.range(firstSlot, layout.getEndSlot(bucket)).allMatch(slot -> testSlot(slot, replica -> replica.failure == null))
+    return IntStream.range(firstSlot, layout.getEndSlot(bucket))
+            .allMatch(slot -> testSlot(slot, replica -> replica.failure == null))
         && layout.hasMajority(bucket, slot -> slot != firstSlot);
   }
 
@@ -111,7 +114,8 @@ private int itemCount;
       return;
     }
     ErrorCode code = ErrorCode.REPLICA_UNAVAILABLE;
-    StringJoiner causes = new StringJoiner("; ").setEmptyValue("they were replaced during the load");
+    StringJoiner causes =
+        new StringJoiner("; ").setEmptyValue("they were replaced during the load");
     for (ReplicaWrite replica : replicas) {
       if (replica.failure != null) {
         causes.add("nodeId=%d: %s".formatted(replica.nodeId, replica.failure.getMessage()));
@@ -127,8 +131,7 @@ private int itemCount;
   }
 
   private boolean hasMajority(Predicate<ReplicaWrite> test) {
-    return layout.hasMajority(
-        bucket, slot -> testSlot(slot, test));
+    return layout.hasMajority(bucket, slot -> testSlot(slot, test));
   }
 
   private boolean testSlot(int slot, Predicate<ReplicaWrite> test) {

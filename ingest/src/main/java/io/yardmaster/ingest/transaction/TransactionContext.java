@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.transaction;
 
-import java.util.concurrent.Executor;
 import com.google.common.collect.Comparators;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
@@ -12,6 +11,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -23,7 +23,9 @@ import java.util.function.Supplier;
  */
 public record TransactionContext(
     ClusterContext cluster,
-    EventLoop loop, Executor workers, PartitionGuard guard,
+    EventLoop loop,
+    Executor workers,
+    PartitionGuard guard,
     VersionGate gate,
     RowsetObserver observer,
     AtomicLong backgroundBytes,
@@ -32,13 +34,18 @@ public record TransactionContext(
     Duration precommitTimeout) {
 
   /** Fewer bytes of rows take less time to process than to hand to another thread. */
-private static final long MIN_WORKER_BYTES = 64 * 1024;
+  private static final long MIN_WORKER_BYTES = 64 * 1024;
 
-public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
- this(cluster, loop, loop, observer);
-}
+  public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
+    this(cluster, loop, loop, observer);
+  }
 
-public TransactionContext(ClusterContext cluster, EventLoop loop, Executor workers, RowsetObserver observer) { this( cluster, loop, workers,
+  public TransactionContext(
+      ClusterContext cluster, EventLoop loop, Executor workers, RowsetObserver observer) {
+    this(
+        cluster,
+        loop,
+        workers,
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
         new VersionGate(cluster, loop),
         observer,

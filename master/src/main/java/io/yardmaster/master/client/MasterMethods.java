@@ -1,6 +1,5 @@
 package io.yardmaster.master.client;
 
-import io.yardmaster.master.proto.ReplicaPins;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -10,6 +9,7 @@ import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.ClusterStatus;
 import io.yardmaster.master.proto.CoordinatorStatus;
 import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.proto.ReplicaPins;
 import io.yardmaster.master.proto.ThrottleRequest;
 import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -37,9 +37,10 @@ public final class MasterMethods {
   public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =
       new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());
 
-  public static final RpcMethod<ReplicaPins, ReplicaPins> PIN_REPLICAS = new RpcMethod<>("master.pin_replicas", ReplicaPins.parser(), ReplicaPins.parser());
+  public static final RpcMethod<ReplicaPins, ReplicaPins> PIN_REPLICAS =
+      new RpcMethod<>("master.pin_replicas", ReplicaPins.parser(), ReplicaPins.parser());
 
-private MasterMethods() {}
+  private MasterMethods() {}
 
   /** Returns the outcome in a reply to {@link #PROPOSE}, or throws it if it is a refusal. */
   @CanIgnoreReturnValue

@@ -1,9 +1,9 @@
 package io.yardmaster.master.repair;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.member.NodeOrders;
@@ -43,7 +43,7 @@ public final class RepairScheduler {
   private static final Logger logger = LoggerFactory.getLogger(RepairScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration PIN_DURATION = Duration.ofSeconds(4);
-private static final int TABLETS_PER_TASK = 256;
+  private static final int TABLETS_PER_TASK = 256;
 
   private enum Priority {
     /** Loads wait for the partition, or the tablet has no live majority. */
@@ -70,7 +70,7 @@ private static final int TABLETS_PER_TASK = 256;
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
 
   private final Multiset<Long> pinnedPartitionIds = HashMultiset.create();
-private int runningMoveCount;
+  private int runningMoveCount;
 
   public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
     this.term = term;
@@ -151,8 +151,9 @@ private int runningMoveCount;
   }
 
   /**
-   * Starts no rebalancing move in the partition for a few seconds. A new replica lacks the rows that
-   * an open transaction has written, so one move too many would cost that transaction its majority.
+   * Starts no rebalancing move in the partition for a few seconds. A new replica lacks the rows
+   * that an open transaction has written, so one move too many would cost that transaction its
+   * majority.
    */
   public void pinReplicas(long partitionId) {
     pinnedPartitionIds.add(partitionId);
@@ -209,7 +210,8 @@ private int runningMoveCount;
         && runningMoveCount < maxConcurrentMoves
         && !queuedMoves.isEmpty()) {
       Move move = queuedMoves.remove();
-      if (!runningRepairs.containsKey(move.tablet()) && !pinnedPartitionIds.contains(move.tablet().partitionId())) {
+      if (!runningRepairs.containsKey(move.tablet())
+          && !pinnedPartitionIds.contains(move.tablet().partitionId())) {
         startRepair(move.tablet(), move);
       }
     }
