@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Clients that run as processes. */
 class ClientProgramTest {
@@ -20,14 +20,10 @@ class ClientProgramTest {
   private final HostAndPort address = TestDatabase.getAddress(0);
   @TempDir private Path directory;
 
-  /** Debian's {@code mysql} is MariaDB's client, so MYSQL_CLIENT can name Oracle's. */
-  static List<String> listCommandLineClients() {
-    return List.of("mariadb", System.getenv().getOrDefault("MYSQL_CLIENT", "mysql"));
-  }
-
   @ParameterizedTest
-  @MethodSource("listCommandLineClients")
-  void commandLineClientLogsInLoadsAndQueries(String program) throws Exception {
+  @EnumSource
+  void commandLineClientLogsInLoadsAndQueries(CommandLineClient client) throws Exception {
+    String program = client.findProgram(directory);
     String user = database.createOwner("secret");
 
     String output =
