@@ -97,8 +97,9 @@ operand
   ;
 
 primary
-  : (INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL | HEX_NUMBER | '?')      #numberOrParameter
-  | ('_UTF8' | '_UTF8MB4' | '_BINARY')? (STRING_LITERAL+ | HEX_LITERAL)    #stringConstant
+  : (INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL | '?')                   #numberOrParameter
+  | ('_UTF8' | '_UTF8MB4' | '_BINARY')? STRING_LITERAL+                          #stringConstant
+  | ('_UTF8' | '_UTF8MB4' | '_BINARY')? (HEX_LITERAL | HEX_NUMBER)               #hexConstant
   | ('NULL' | 'TRUE' | 'FALSE')                                                  #keywordConstant
   | type=('DATE' | 'TIMESTAMP') STRING_LITERAL                                   #temporalConstant
   | SYSTEM_VARIABLE                                                              #systemVariable
@@ -168,6 +169,6 @@ unreservedWord
      | '->' | '->>'
      | STRING_LITERAL | HEX_LITERAL | INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL
      | QUOTED_IDENTIFIER | SYSTEM_VARIABLE | MALFORMED_NUMBER | UNTERMINATED_COMMENT | UNEXPECTED_CHARACTER
-     | HEX_NUMBER | UNTERMINATED_STRING
+     | HEX_NUMBER | BIT_LITERAL | UNTERMINATED_STRING
      )
   ;

@@ -1,7 +1,7 @@
 // The tokens that are not keywords or punctuation.
 lexer grammar Tokens;
 
-STRING_LITERAL: OPEN_SINGLE_QUOTED '\'' | OPEN_DOUBLE_QUOTED '"';
+STRING_LITERAL: 'N'? OPEN_SINGLE_QUOTED '\'' | OPEN_DOUBLE_QUOTED '"';
 
 HEX_LITERAL: 'X\'' ([0-9A-F] [0-9A-F])* '\'';
 
@@ -19,7 +19,9 @@ QUOTED_IDENTIFIER: '`' ('``' | ~'`')+ '`';
 
 SYSTEM_VARIABLE: '@@' (IDENTIFIER '.')? IDENTIFIER;
 
-// No rule accepts this token. Without it, 1st would be read as the number 1 with the alias st.
+// No rule accepts these tokens. Without them, 1st would be read as the number 1 with the alias st,
+// and b'10' as the column b with the alias 10.
+BIT_LITERAL: 'B\'' [01]* '\'';
 MALFORMED_NUMBER: DIGITS LETTER (LETTER | [0-9])*;
 
 // As in MySQL, 1--1 is a subtraction: a comment needs whitespace after its dashes.

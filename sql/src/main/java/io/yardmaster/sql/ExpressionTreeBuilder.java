@@ -178,10 +178,16 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
   @Override
   public SqlExpression visitStringConstant(SqlParser.StringConstantContext context) {
     List<TerminalNode> parts = context.STRING_LITERAL();
-    return parts.size() <= 1
+    return parts.size() == 1
         ? decodeArgument(context.stop)
         : new Constant(
             parts.stream().map(part -> Syntax.decodeString(part.getSymbol())).collect(joining()));
+  }
+
+  @Override
+  public SqlExpression visitHexConstant(SqlParser.HexConstantContext context) {
+    String digits = context.stop.getText().substring("0x".length()).replace("'", "");
+    return new SqlExpression.HexLiteral(digits.length() % 2 == 0 ? digits : "0" + digits);
   }
 
   @Override

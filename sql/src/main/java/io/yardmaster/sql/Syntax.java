@@ -1,7 +1,5 @@
 package io.yardmaster.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.grammar.SqlLexer;
@@ -9,9 +7,6 @@ import io.yardmaster.sql.grammar.SqlParser.IdentifierContext;
 import io.yardmaster.sql.grammar.SqlParser.IdentifierListContext;
 import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -53,9 +48,9 @@ public final class Syntax {
   /** Returns the value of a STRING_LITERAL, following MySQL's escape rules. */
   public static String decodeString(Token token) {
     String text = token.getText();
-    char quote = text.charAt(0);
+    char quote = text.charAt(text.length() - 1);
     StringBuilder value = new StringBuilder(text.length());
-    for (int index = 1; index < text.length() - 1; index++) {
+    for (int index = text.indexOf(quote) + 1; index < text.length() - 1; index++) {
       char character = text.charAt(index);
       if (character == '\\') {
         value.append(decodeEscape(text.charAt(++index)));
@@ -88,8 +83,7 @@ public final class Syntax {
   static @Nullable Object decodeLiteral(Token token) {
     return switch (token.getType()) {
       case SqlLexer.STRING_LITERAL -> decodeString(token);
-      case SqlLexer.HEX_LITERAL -> decodeHexString(token);
-      case SqlLexer.HEX_NUMBER -> decodeHexNumber(token);
+
       case SqlLexer.INTEGER_LITERAL, SqlLexer.DECIMAL_LITERAL -> decodeExactNumber(token);
       case SqlLexer.DOUBLE_LITERAL -> decodeDouble(token);
       default -> null;
@@ -115,24 +109,6 @@ public final class Syntax {
       throw createSyntaxError(token, "the number is out of range for DOUBLE");
     }
     return value;
-  }
-
-  private static Long decodeHexNumber(Token token) {
-    try {
-      return Long.decode(token.getText());
-    } catch (NumberFormatException e) {
-      throw createSyntaxError(
-          token, "the number is out of range for BIGINT; write a string as X'...'");
-    }
-  }
-
-  private static String decodeHexString(Token token) {
-    byte[] bytes = HexFormat.of().parseHex(token.getText().substring(2).replace("'", ""));
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException e) {
-      throw createSyntaxError(token, "the hexadecimal literal is not valid UTF-8");
-    }
   }
 
   /** Returns the value of an INTEGER_LITERAL that must fit an int. */

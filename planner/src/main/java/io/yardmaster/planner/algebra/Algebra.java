@@ -13,6 +13,7 @@ import io.yardmaster.planner.expression.SortExpression;
 import io.yardmaster.planner.expression.WindowExpression;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.WindowCall;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.WindowDefinition.Frame;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -84,9 +85,9 @@ public final class Algebra {
             .toList());
   }
 
-  /** {@code source} is a Scan without a predicate, or Values. */
-  public RelNode read(LogicalPlan source) {
-    return new SourceNode(cluster, source);
+  /** {@code source} is a Scan without a predicate, or Values, with the SQL {@code types}. */
+  public RelNode read(LogicalPlan source, List<DataType> types) {
+    return new SourceNode(cluster, source, types);
   }
 
   public RelNode filter(RelNode input, List<Expr> conjuncts) {

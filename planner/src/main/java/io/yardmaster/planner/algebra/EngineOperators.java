@@ -1,7 +1,6 @@
 package io.yardmaster.planner.algebra;
 
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.WindowCall;
@@ -61,7 +60,7 @@ public final class EngineOperators {
 
     ScalarOperator(Expr.Call call) {
       super(
-          call.function() + ":" + Types.format(call.type()),
+          call.function() + ":" + TypeConverter.toCalcite(call.type()).getFullTypeString(),
           SqlKind.OTHER_FUNCTION,
           ReturnTypes.explicit(TypeConverter.toCalcite(call.type())),
           null,
@@ -85,7 +84,7 @@ public final class EngineOperators {
     private final AggregateCall.Kind aggregateKind;
 
     AggregateOperator(AggregateCall.Kind aggregateKind, DataType type) {
-      super(aggregateKind + ":" + Types.format(type), type);
+      super(aggregateKind + ":" + TypeConverter.toCalcite(type).getFullTypeString(), type);
       this.aggregateKind = aggregateKind;
     }
 

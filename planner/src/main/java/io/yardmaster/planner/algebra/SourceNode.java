@@ -1,6 +1,7 @@
 package io.yardmaster.planner.algebra;
 
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.DataType;
 import java.util.List;
 import org.apache.calcite.plan.Convention;
 import org.apache.calcite.plan.RelOptCluster;
@@ -12,10 +13,13 @@ import org.apache.calcite.rel.type.RelDataTypeFactory;
 /** A leaf of the algebra: a scan without a predicate, or literal rows. */
 public final class SourceNode extends AbstractRelNode {
   private final LogicalPlan source;
+  private final List<DataType> types;
 
-  SourceNode(RelOptCluster cluster, LogicalPlan source) {
+  /** {@code types} are the SQL types of the columns, which erase to those of {@code source}. */
+  SourceNode(RelOptCluster cluster, LogicalPlan source, List<DataType> types) {
     super(cluster, cluster.traitSetOf(Convention.NONE));
     this.source = source;
+    this.types = types;
   }
 
   public LogicalPlan getSource() {
@@ -32,14 +36,16 @@ public final class SourceNode extends AbstractRelNode {
               scan.partitionNames(),
               selectElements(scan.columns(), indexes),
               null,
-              scan.estimatedRowCount()));
+              scan.estimatedRowCount()),
+          selectElements(types, indexes));
     }
     LogicalPlan.Values values = (LogicalPlan.Values) source;
     return new SourceNode(
         getCluster(),
         new LogicalPlan.Values(
             selectElements(values.types(), indexes),
-            values.rows().stream().map(row -> selectElements(row, indexes)).toList()));
+            values.rows().stream().map(row -> selectElements(row, indexes)).toList()),
+        selectElements(types, indexes));
   }
 
   private static <T> List<T> selectElements(List<T> elements, List<Integer> indexes) {
@@ -49,9 +55,7 @@ public final class SourceNode extends AbstractRelNode {
   @Override
   protected RelDataType deriveRowType() {
     RelDataTypeFactory.Builder row = getCluster().getTypeFactory().builder();
-    source
-        .types()
-        .forEach(type -> row.add("c" + row.getFieldCount(), TypeConverter.toCalcite(type)));
+    types.forEach(type -> row.add("c" + row.getFieldCount(), TypeConverter.toCalcite(type)));
     return row.build();
   }
 

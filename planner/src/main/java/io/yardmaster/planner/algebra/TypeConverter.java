@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
 import org.apache.calcite.rel.type.RelDataType;
@@ -37,27 +38,40 @@ public final class TypeConverter {
   private TypeConverter() {}
 
   public static RelDataType toCalcite(DataType type) {
-    SqlTypeName name = requireNonNull(TYPE_NAMES.get(type.getKind()));
-    return TYPE_FACTORY.createTypeWithNullability(
-        Types.isDecimal(type)
-            ? TYPE_FACTORY.createSqlType(name, type.getPrecision(), type.getScale())
-            : TYPE_FACTORY.createSqlType(name),
-        true);
+    return TYPE_FACTORY.createTypeWithNullability(createSqlType(type), true);
+  }
+
+  private static RelDataType createSqlType(DataType type) {
+    SqlTypeName name =
+        SqlTypes.isTime(type) ? SqlTypeName.TIME : requireNonNull(TYPE_NAMES.get(type.getKind()));
+    if (SqlTypes.hasFractionDigits(type)) {
+      return TYPE_FACTORY.createSqlType(name, SqlTypes.getFractionDigits(type));
+    }
+    return Types.isDecimal(type)
+        ? TYPE_FACTORY.createSqlType(name, type.getPrecision(), type.getScale())
+        : TYPE_FACTORY.createSqlType(name);
   }
 
   static DataType toEngine(RelDataType type) {
-    TypeKind kind = requireNonNull(TYPE_NAMES.inverse().get(type.getSqlTypeName()));
-    return kind == TypeKind.DECIMAL
-        ? Types.createDecimal(type.getPrecision(), type.getScale())
-        : DataType.newBuilder().setKind(kind).build();
+    return switch (type.getSqlTypeName()) {
+      case TIME -> SqlTypes.withFractionDigits(SqlTypes.TIME, type.getPrecision());
+      case TIMESTAMP -> SqlTypes.withFractionDigits(Types.DATETIME, type.getPrecision());
+      case DECIMAL -> Types.createDecimal(type.getPrecision(), type.getScale());
+      default ->
+          DataType.newBuilder()
+              .setKind(requireNonNull(TYPE_NAMES.inverse().get(type.getSqlTypeName())))
+              .build();
+    };
   }
 
   private static final class WideDecimals extends RelDataTypeSystemImpl {
     @Override
     public int getMaxPrecision(SqlTypeName name) {
-      return name == SqlTypeName.DECIMAL
-          ? Types.MAX_DECIMAL_PRECISION
-          : super.getMaxPrecision(name);
+      return switch (name) {
+        case DECIMAL -> Types.MAX_DECIMAL_PRECISION;
+        case TIME, TIMESTAMP -> SqlTypes.VARIABLE_FRACTION_DIGITS;
+        default -> super.getMaxPrecision(name);
+      };
     }
 
     @Override

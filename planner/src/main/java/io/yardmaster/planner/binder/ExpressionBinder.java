@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.common.ErrorCode;
@@ -8,6 +9,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.ExplicitCasts;
+import io.yardmaster.planner.expression.HexLiterals;
 import io.yardmaster.planner.expression.SlotSource;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.SortExpression;
@@ -48,7 +50,7 @@ final class ExpressionBinder {
   }
 
   Expr bindPredicate(SqlExpression expression) {
-    Expr predicate = Coercions.cast(bindExpression(expression), Types.BOOLEAN);
+    Expr predicate = convertValue(bindExpression(expression), Types.BOOLEAN);
     context.getLimits().countPredicate(predicate);
     return predicate;
   }
@@ -82,6 +84,7 @@ final class ExpressionBinder {
     Expr value =
         switch (expression) {
           case SqlExpression.Argument argument -> bindArgument(argument);
+          case SqlExpression.HexLiteral(String digits) -> HexLiterals.createPlaceholder(digits);
           case SqlExpression.ColumnName(List<String> name) -> bindColumn(name);
           case SqlExpression.Variable variable ->
               context.getSlots().createPlaceholder(new SlotSource.VariableValue(variable));

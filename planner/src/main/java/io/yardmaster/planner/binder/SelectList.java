@@ -2,6 +2,7 @@ package io.yardmaster.planner.binder;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SelectItem;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ record SelectList(List<SelectList.Item> items) {
       switch (selectItem) {
         case SelectItem.AllColumns(List<String> qualifier) ->
             items.addAll(expandStar(qualifier, block));
+        case SelectItem.SingleColumn(SqlExpression.HexLiteral _, _, _) ->
+            throw Syntax.createUnsupportedError(
+                "Use CAST to CHAR or BIGINT: a hexadecimal literal as a result column");
         case SelectItem.SingleColumn column -> {
           Field source =
               column.expression() instanceof SqlExpression.ColumnName(List<String> name)

@@ -4,13 +4,17 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
-import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.Conversions;
 import io.yardmaster.planner.expression.Slots;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.apache.calcite.rel.RelNode;
 
 /** The entry to this package. An instance binds one query or one expression. */
@@ -35,15 +39,17 @@ public final class StatementBinder {
   public BoundQuery bindQuery(Query query) {
     Relation result = new QueryBinder(context).bindQuery(query, scope);
     PlanLimits.checkOperatorCount(result.node());
-    List<ResultColumn> columns =
-        result.fields().stream()
-            .map(
-                field ->
-                    new ResultColumn(
-                        field.name(), Coercions.ensureType(field.value().type()), field.origin()))
-            .toList();
+    List<Expr> values =
+        Algebra.getColumns(result.node()).stream().map(Conversions::convertToResult).toList();
+    List<ResultColumn> columns = new ArrayList<>();
+    for (Field field : result.fields()) {
+      DataType type = values.get(columns.size()).type();
+      columns.add(
+          new ResultColumn(
+              field.name(), SqlTypes.eraseType(type), field.origin(), findDeclaredDigits(type)));
+    }
     return new BoundQuery(
-        result.node(),
+        context.getAlgebra().project(result.node(), values),
         context.getAlgebra(),
         columns,
         context.getSlots().getSlots(),
@@ -54,6 +60,13 @@ public final class StatementBinder {
   public Expr bindExpression(SqlExpression expression, List<NamedColumn> columns) {
     QueryBlock block = new QueryBlock(context, scope, Field.createFields(columns));
     Expr bound = new ExpressionBinder(block, Clause.ARGUMENT).bindTypedExpression(expression);
-    return context.getSlots().pinAndFold(bound);
+    return context.getSlots().pinAndFold(Conversions.convertToResult(bound));
+  }
+
+  private static OptionalInt findDeclaredDigits(DataType type) {
+    int digitCount = SqlTypes.getFractionDigits(type);
+    return SqlTypes.hasFractionDigits(type) && digitCount != SqlTypes.VARIABLE_FRACTION_DIGITS
+        ? OptionalInt.of(digitCount)
+        : OptionalInt.empty();
   }
 }

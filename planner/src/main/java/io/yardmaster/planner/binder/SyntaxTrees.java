@@ -61,6 +61,7 @@ final class SyntaxTrees {
       case SqlExpression.Row row -> row.fields();
       case SqlExpression.AnyComparison comparison -> List.of(comparison.operand());
       case SqlExpression.Argument _,
+          SqlExpression.HexLiteral _,
           SqlExpression.ColumnName _,
           SqlExpression.Variable _,
           SqlExpression.ScalarSubquery _,

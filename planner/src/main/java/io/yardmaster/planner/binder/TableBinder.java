@@ -11,6 +11,7 @@ import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.Column;
@@ -20,12 +21,17 @@ import io.yardmaster.sql.tree.TableReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the tables, views and derived tables of a FROM clause. */
 final class TableBinder {
   /** The name that Doris gives its own catalog in three-part table names. */
   private static final String CATALOG_NAME = "internal";
+
+  /** The input of a SELECT without FROM. Calcite does not allow an operator without columns. */
+  private static final LogicalPlan ONE_ROW =
+      new LogicalPlan.Values(List.of(Types.BOOLEAN), List.of(List.of(Expressions.TRUE)));
 
   private final BindingContext context;
   private final Scope scope;
@@ -37,10 +43,7 @@ final class TableBinder {
 
   Relation bindFrom(@Nullable TableReference from) {
     return switch (from) {
-      case null ->
-          read(
-              new LogicalPlan.Values(List.of(Types.BOOLEAN), List.of(List.of(Expressions.TRUE))),
-              List.of());
+      case null -> new Relation(readSource(ONE_ROW, ONE_ROW.types()), List.of());
       case TableReference.NamedTable table -> {
         Relation relation = bindNamedTable(table);
         yield table.alias() == null ? relation : relation.rename(List.of(table.alias()), List.of());
@@ -116,7 +119,10 @@ final class TableBinder {
           new Field(
               List.of(source.database(), source.name()),
               definition.getName(),
-              new ColumnReference(columns.size(), definition.getColumn().getType()),
+              new ColumnReference(
+                  columns.size(),
+                  SqlTypes.withFractionDigits(
+                      definition.getColumn().getType(), definition.getDatetimePrecision())),
               new ResultColumn.Origin(source.database(), source.name(), definition),
               definition.getHidden() ? Field.Visibility.NOT_IN_STAR : Field.Visibility.VISIBLE));
       columns.add(definition.getColumn());
@@ -139,7 +145,12 @@ final class TableBinder {
   }
 
   private Relation read(LogicalPlan source, List<Field> fields) {
+    return new Relation(
+        readSource(source, fields.stream().map(field -> field.value().type()).toList()), fields);
+  }
+
+  private RelNode readSource(LogicalPlan source, List<DataType> types) {
     context.getLimits().countSource();
-    return new Relation(context.getAlgebra().read(source), fields);
+    return context.getAlgebra().read(source, types);
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 import static java.util.Objects.requireNonNull;
@@ -94,7 +95,7 @@ public final class AggregateResolver {
   }
 
   private Expr resolveConditionalCount() {
-    Expr condition = getOnlyArgument().castTo(Types.BOOLEAN);
+    Expr condition = convertValue(getOnlyArgument(), Types.BOOLEAN);
     return addAggregate(Kind.COUNT, createCall("nullif", condition, Expressions.FALSE));
   }
 
@@ -156,8 +157,9 @@ public final class AggregateResolver {
     Expr separator = arguments.size() == 2 ? arguments.getLast() : createConstant(",");
     return addAggregate(
         Kind.GROUP_CONCAT,
-        arguments.getFirst().castTo(Types.STRING),
-        slots.evaluateConstant(separator.castTo(Types.STRING), "The separator of group_concat"));
+        convertValue(arguments.getFirst(), Types.STRING),
+        slots.evaluateConstant(
+            convertValue(separator, Types.STRING), "The separator of group_concat"));
   }
 
   /** The result is exact, so the compression argument of percentile_approx has no effect. */
@@ -165,7 +167,7 @@ public final class AggregateResolver {
     checkArgumentCount(2, call.name().equals("percentile_approx") ? 3 : 2);
     String description = "The fraction of " + call.name();
     Object value =
-        slots.evaluateConstant(arguments.get(1).castTo(Types.DOUBLE), description).value();
+        slots.evaluateConstant(convertValue(arguments.get(1), Types.DOUBLE), description).value();
     if (!(value instanceof Double fraction && fraction >= 0 && fraction <= 1)) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT, "%s is %s, expected 0 to 1".formatted(description, value));
@@ -174,7 +176,8 @@ public final class AggregateResolver {
   }
 
   private Expr addPercentile(Expr value, double fraction) {
-    return addAggregate(Kind.PERCENTILE, value.castTo(Types.DOUBLE), createConstant(fraction));
+    return addAggregate(
+        Kind.PERCENTILE, convertValue(value, Types.DOUBLE), createConstant(fraction));
   }
 
   private Expr addAggregate(Kind kind, Expr... operands) {
@@ -184,7 +187,7 @@ public final class AggregateResolver {
 
   private Expr getNumber() {
     Expr value = getOnlyArgument();
-    return Coercions.isExact(value.type()) ? value : value.castTo(Types.DOUBLE);
+    return Coercions.isExact(value.type()) ? value : convertValue(value, Types.DOUBLE);
   }
 
   private Expr getOnlyArgument() {

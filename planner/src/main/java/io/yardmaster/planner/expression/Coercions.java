@@ -1,9 +1,10 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import java.math.BigDecimal;
@@ -18,25 +19,24 @@ public final class Coercions {
   static final String CHECKED_CAST = "$checked_cast";
 
   /** Holds every BIGINT, which a DOUBLE does not, with room for a fraction. */
-  private static final DataType WIDE_DECIMAL = Types.createDecimal(38, 16);
+  static final DataType WIDE_DECIMAL = Types.createDecimal(38, 16);
 
   private Coercions() {}
 
-  /** Converts {@code value}. An invalid value gives NULL. */
-  public static Expr cast(Expr value, DataType type) {
-    return value.type().equals(UNKNOWN) ? new Constant(type, null) : value.castTo(type);
-  }
-
   /**
-   * Like {@link #cast}, but a constant that is no date, or a number that overflows, is an error.
+   * Like {@link Conversions#convertValue}, but a constant or number that is no date, or a number
+   * that overflows, is an error.
    */
   public static Expr coerce(Expr value, DataType type) {
     DataType source = value.type();
-    if (source.equals(type) || source.equals(UNKNOWN)) {
-      return cast(value, type);
+    if (source.equals(type) || source.equals(UNKNOWN) || SqlTypes.isTime(source)) {
+      return convertValue(value, type);
     }
     if (Types.isTemporal(type) && !Types.isTemporal(source) && Expressions.isConstant(value)) {
       return new Expr.Call(CHECKED_CAST, type, List.of(value));
+    }
+    if (Types.isTemporal(type) && isNumeric(source)) {
+      return Conversions.convertOrFail(value, type);
     }
     if (Types.isDecimal(type)
         && isExact(source)
@@ -44,7 +44,7 @@ public final class Coercions {
       Expr zero = createConstant(BigDecimal.ZERO);
       return new Expr.Call("add", type, List.of(value.castTo(toDecimal(source)), zero));
     }
-    return value.castTo(type);
+    return convertValue(value, type);
   }
 
   public static List<Expr> coerceAll(List<Expr> values, DataType type) {
@@ -53,7 +53,7 @@ public final class Coercions {
 
   /** Gives the literal NULL a type where the context has none. */
   public static Expr ensureType(Expr value) {
-    return cast(value, ensureType(value.type()));
+    return convertValue(value, ensureType(value.type()));
   }
 
   public static DataType ensureType(DataType type) {
@@ -72,8 +72,11 @@ public final class Coercions {
     if (left.equals(UNKNOWN)) {
       return right;
     }
-    if (Types.isTemporal(left) && Types.isTemporal(right)) {
-      return Types.DATETIME;
+    boolean areTimes = SqlTypes.isTime(left) && SqlTypes.isTime(right);
+    if (areTimes || (Types.isTemporal(left) && Types.isTemporal(right))) {
+      return SqlTypes.withFractionDigits(
+          areTimes ? SqlTypes.TIME : Types.DATETIME,
+          Math.max(SqlTypes.getFractionDigits(left), SqlTypes.getFractionDigits(right)));
     }
     if (!isNumeric(left) || !isNumeric(right)) {
       return Types.STRING;
@@ -100,8 +103,17 @@ public final class Coercions {
     if (!Types.isString(commonType)) {
       return commonType;
     }
+    List<ValueShape> shapes =
+        values.stream()
+            .filter(value -> !value.type().equals(UNKNOWN))
+            .map(Slots::getShape)
+            .distinct()
+            .toList();
     if (types.stream().anyMatch(Types::isTemporal)) {
-      return Types.DATETIME;
+      return findCommonType(Lists.transform(shapes, ValueShape::temporalType));
+    }
+    if (types.stream().anyMatch(SqlTypes::isTime)) {
+      return SqlTypes.TIME;
     }
     DataType numberType = findCommonType(types.stream().filter(Coercions::isNumeric).toList());
     if (numberType.equals(UNKNOWN)) {
@@ -114,6 +126,20 @@ public final class Coercions {
     if (!isExact(numberType) || !hasOnlyConstantStrings) {
       return Types.DOUBLE;
     }
+    List<DataType> textTypes =
+        shapes.stream()
+            .filter(shape -> Types.isString(shape.type()))
+            .map(ValueShape::numberType)
+            .toList();
+    if (!textTypes.stream().allMatch(WIDE_DECIMAL::equals)) {
+      List<DataType> allTypes = Types.concat(textTypes, List.of(numberType));
+      DataType exactType = findCommonType(allTypes);
+      boolean holdsAll =
+          isExact(exactType)
+              && allTypes.stream()
+                  .allMatch(type -> getIntegerDigits(type) <= getIntegerDigits(exactType));
+      return holdsAll ? exactType : Types.DOUBLE;
+    }
     int integerDigits = Math.max(getIntegerDigits(numberType), getIntegerDigits(WIDE_DECIMAL));
     return createDecimal(
         integerDigits,
@@ -121,12 +147,8 @@ public final class Coercions {
   }
 
   /** Converts {@code value} to a DATE if it is one or is spelled like one, else to a DATETIME. */
-  static Expr castToTemporal(Expr value) {
-    return Types.isTemporal(value.type())
-        ? value
-        : cast(
-            value,
-            Slots.getShape(value).equals(ValueShape.DATE_TEXT) ? Types.DATE : Types.DATETIME);
+  static Expr coerceToTemporal(Expr value) {
+    return convertValue(value, Slots.getShape(value).temporalType());
   }
 
   /** Returns the DECIMAL that stands for {@code type} in decimal arithmetic. */

@@ -48,9 +48,13 @@ public final class ConstantFolder {
     if (Slots.isPlaceholder(original)) {
       return slotValues.apply(Slots.getIndex(original));
     }
+    if (original.function().equals("coalesce")) {
+      return foldCoalesce(original);
+    }
     Expr.Call call = Expressions.mapArguments(original, this::fold);
     return switch (call.function()) {
       case Coercions.CHECKED_CAST -> castChecked(call.arguments().getFirst(), call.type());
+      case HexLiterals.FUNCTION -> HexLiterals.toText(call);
       case "and" ->
           call.arguments().contains(Expressions.FALSE)
               ? Expressions.FALSE
@@ -61,6 +65,25 @@ public final class ConstantFolder {
               : Expressions.createDisjunction(removeAll(call.arguments(), Expressions.FALSE));
       default ->
           hasOnlyConstantArguments(call) ? evaluate(call) : ComparisonSimplifier.simplify(call);
+    };
+  }
+
+  /** Stops at the first value, so the check that follows a conversion costs a constant nothing. */
+  private Expr foldCoalesce(Expr.Call call) {
+    List<Expr> arguments = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      Expr folded = fold(argument);
+      if (!(folded instanceof Constant constant)) {
+        arguments.add(folded);
+      } else if (constant.value() != null) {
+        arguments.add(folded);
+        break;
+      }
+    }
+    return switch (arguments.size()) {
+      case 0 -> new Constant(call.type(), null);
+      case 1 -> arguments.getFirst();
+      default -> new Expr.Call(call.function(), call.type(), arguments);
     };
   }
 

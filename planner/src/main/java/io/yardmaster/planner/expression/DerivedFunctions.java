@@ -27,8 +27,8 @@ final class DerivedFunctions {
   private DerivedFunctions() {}
 
   static @Nullable Definition find(String name, List<Expr> arguments) {
-    boolean isOneString = arguments.size() == 1 && Types.isString(arguments.getFirst().type());
-    Definition overload = isOneString ? DEFINITIONS.get(new Key(name + " of string", 1)) : null;
+    boolean mayBeTime = arguments.size() == 1 && !Types.isTemporal(arguments.getFirst().type());
+    Definition overload = mayBeTime ? DEFINITIONS.get(new Key(name + " of time", 1)) : null;
     return overload == null ? DEFINITIONS.get(new Key(name, arguments.size())) : overload;
   }
 

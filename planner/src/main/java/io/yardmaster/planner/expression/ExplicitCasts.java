@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.engine.expression.Expr;
@@ -11,9 +12,8 @@ import java.util.List;
 
 /** The type names of CAST and CONVERT. */
 public final class ExplicitCasts {
-  private static final int DEFAULT_DECIMAL_PRECISION = 10;
-
-  private static final int MICROSECOND_DIGITS = 6;
+  /** Doris's meaning of DECIMAL without a precision. */
+  private static final DataType DEFAULT_DECIMAL = Types.createDecimal(38, 9);
 
   private ExplicitCasts() {}
 
@@ -21,17 +21,27 @@ public final class ExplicitCasts {
   public static Expr resolveCast(
       Expr operand, SqlExpression.Cast cast, FunctionResolver functions) {
     List<Integer> arguments = cast.typeArguments();
-    Expr result = Coercions.cast(operand, resolveType(cast.typeName(), arguments));
     Expr size = createConstant(arguments.isEmpty() ? 0L : (long) arguments.getFirst());
-    if (result.type().equals(Types.DATETIME)
-        && !operand.type().equals(Types.DATE)
-        && !arguments.contains(MICROSECOND_DIGITS)) {
-      return functions.resolveCall("round_datetime", result, size);
+    if (!arguments.isEmpty() && List.of("binary", "float").contains(cast.typeName())) {
+      throw Syntax.createUnsupportedError("CAST to type %s with a size".formatted(cast.typeName()));
     }
-    if (Types.isString(result.type()) && !arguments.isEmpty()) {
-      return functions.resolveCall("left", result, size);
+    DataType type = resolveType(cast.typeName(), arguments);
+    Expr result = convertValue(operand, type);
+    if (cast.typeName().equals("unsigned")) {
+      return functions.resolveCall("check unsigned", result, operand);
     }
-    return result;
+    if (type.equals(Types.DATETIME)) {
+      int sourceDigitCount =
+          Math.min(
+              SqlTypes.getFractionDigits(Slots.getShape(operand).temporalType()),
+              SqlTypes.MAX_FRACTION_DIGITS);
+      boolean needsRounding = sourceDigitCount > (arguments.isEmpty() ? 0 : arguments.getFirst());
+      return functions.resolveCall(
+          needsRounding ? "round datetime" : "with fraction digits", result, size);
+    }
+    return Types.isString(type) && !arguments.isEmpty()
+        ? functions.resolveCall("left", result, size)
+        : result;
   }
 
   private static DataType resolveType(String name, List<Integer> arguments) {
@@ -45,9 +55,10 @@ public final class ExplicitCasts {
       case "float" -> Types.FLOAT;
       case "double", "real" -> Types.DOUBLE;
       case "decimal", "decimalv3", "numeric" ->
-          Types.createDecimal(
-              arguments.isEmpty() ? DEFAULT_DECIMAL_PRECISION : arguments.getFirst(),
-              arguments.size() < 2 ? 0 : arguments.getLast());
+          arguments.isEmpty()
+              ? DEFAULT_DECIMAL
+              : Types.createDecimal(
+                  arguments.getFirst(), arguments.size() < 2 ? 0 : arguments.getLast());
       case "date", "datev2" -> Types.DATE;
       case "datetime", "datetimev2", "timestamp" -> Types.DATETIME;
       case "char", "nchar", "varchar", "string", "text", "binary", "json" -> Types.STRING;

@@ -1,17 +1,16 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /**
  * Turns a call of a SQL function or operator into a typed engine expression. A name is, in this
@@ -19,24 +18,13 @@ import java.util.regex.Pattern;
  * function.
  */
 public final class FunctionResolver {
-  private static final List<String> DATE_UNITS =
-      List.of(
-          "microsecond",
-          "millisecond",
-          "second",
-          "minute",
-          "hour",
-          "day",
-          "week",
-          "month",
-          "quarter",
-          "year");
-  private static final Pattern TIME_SPECIFIER = Pattern.compile("%[fHhIiklprSsT]");
 
   private final Slots slots;
+  private final TemporalFunctionResolver temporalFunctions;
 
   public FunctionResolver(Slots slots) {
     this.slots = slots;
+    this.temporalFunctions = new TemporalFunctionResolver(this, slots);
   }
 
   public Expr resolveCall(String name, Expr... arguments) {
@@ -69,22 +57,21 @@ public final class FunctionResolver {
           resolveSimpleCase(checkArgumentCount(name, arguments, 4, Integer.MAX_VALUE));
       case "coalesce" -> resolveConditional(name, arguments);
       case "divide" -> resolveDivision(arguments);
-      case "round", "truncate" -> resolveRounding(name, arguments);
-      case "date literal", "timestamp literal" ->
-          Coercions.coerce(
-              checkArgumentCount(name, arguments, 1, 1).getFirst(),
-              name.equals("date literal") ? Types.DATE : Types.DATETIME);
-      case "date_add", "date_sub" -> resolveWithUnit(name, arguments, 2);
-      case "timestampdiff" -> resolveWithUnit(name, arguments, 0);
-      case "date_trunc" -> resolveDateTruncation(checkArgumentCount(name, arguments, 2, 2));
-      case "str_to_date" -> resolveDateParsing(checkArgumentCount(name, arguments, 2, 2));
-      case "from_unixtime in zone" -> OverloadResolver.resolveCall("from_unixtime", arguments);
+      case "round" -> resolveRound(checkArgumentCount(name, arguments, 1, 2));
+      case "round half to even" -> resolveWithDigits("round", arguments);
+      case "truncate" -> resolveWithDigits(name, arguments);
+      case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
+      case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
+      case "fail if null" -> resolveNullCheck(checkArgumentCount(name, arguments, 3, 3));
       case "statement_utc_timestamp", "session_time_zone", "database", "user", "connection_id" -> {
         checkArgumentCount(name, arguments, 0, 0);
         yield slots.createPlaceholder(
             SlotSource.SessionValue.valueOf(name.toUpperCase(Locale.ROOT)));
       }
-      default -> OverloadResolver.resolveCall(name, arguments);
+      default -> {
+        Expr call = temporalFunctions.tryResolveCall(name, arguments);
+        yield call == null ? OverloadResolver.resolveCall(name, arguments) : call;
+      }
     };
   }
 
@@ -143,58 +130,40 @@ public final class FunctionResolver {
         "divide", hasDecimal ? arguments : Coercions.coerceAll(arguments, Types.DOUBLE));
   }
 
+  /** As in Doris, a DOUBLE's halves go away from zero. Otherwise ROUND(5 / 2) would be 2. */
+  private Expr resolveRound(List<Expr> arguments) {
+    Expr call = resolveWithDigits("round", arguments);
+    return call.type().equals(Types.DOUBLE)
+        ? resolveCall(
+            "round double",
+            convertValue(arguments.getFirst(), Types.DOUBLE),
+            arguments.size() == 1 ? createConstant(0L) : arguments.getLast())
+        : call;
+  }
+
+  private static Expr resolveHex(Expr value) {
+    return Expressions.createCall(
+        "hex",
+        convertValue(value, Coercions.isNumeric(value.type()) ? Types.BIGINT : Types.STRING));
+  }
+
+  /** The arguments are a value, the condition under which it must not be NULL, and the message. */
+  private Expr resolveNullCheck(List<Expr> arguments) {
+    Expr value = Coercions.ensureType(arguments.getFirst());
+    Expr error =
+        new Expr.Call(
+            "raise_error", value.type(), List.of(convertValue(arguments.getLast(), Types.STRING)));
+    return resolveCall(
+        "coalesce", value, resolveCall("if", arguments.get(1), error, Expressions.UNTYPED_NULL));
+  }
+
   /** A constant number of digits decides the scale of the result. */
-  private Expr resolveRounding(String name, List<Expr> arguments) {
+  private Expr resolveWithDigits(String name, List<Expr> arguments) {
     if (arguments.size() != 2 || !Expressions.isConstant(arguments.getLast())) {
       return OverloadResolver.resolveCall(name, arguments);
     }
-    Expr digits = slots.pinAndFold(Coercions.cast(arguments.getLast(), Types.BIGINT));
+    Expr digits = slots.pinAndFold(convertValue(arguments.getLast(), Types.BIGINT));
     return OverloadResolver.resolveCall(name, List.of(arguments.getFirst(), digits));
-  }
-
-  /** Doris accepts the unit on either side. */
-  private Expr resolveDateTruncation(List<Expr> arguments) {
-    Expr last = arguments.getLast();
-    boolean isUnitLast =
-        !Types.isString(arguments.getFirst().type())
-            || (Types.isString(last.type())
-                && Expressions.isConstant(last)
-                && DATE_UNITS.contains(readUnit("date_trunc", last)));
-    return resolveWithUnit("date_trunc", isUnitLast ? arguments : arguments.reversed(), 1);
-  }
-
-  private Expr resolveWithUnit(String name, List<Expr> arguments, int unitIndex) {
-    checkArgumentCount(name, arguments, unitIndex + 1, 3);
-    String unit = readUnit(name, arguments.get(unitIndex));
-    if (!DATE_UNITS.contains(unit)) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "Unit '%.100s' of %s is not supported, expected one of %s"
-              .formatted(unit, name, DATE_UNITS));
-    }
-    List<Expr> resolved = new ArrayList<>(arguments);
-    resolved.set(unitIndex, createConstant(unit));
-    // Of the amounts of intervals, only those of seconds keep their fraction.
-    if (unitIndex == 2 && unit.equals("second") && !Types.isInteger(arguments.get(1).type())) {
-      resolved.set(1, resolveCall("*", arguments.get(1), createConstant(1_000_000L)));
-      resolved.set(2, createConstant("microsecond"));
-    }
-    return OverloadResolver.resolveCall(name, resolved);
-  }
-
-  private String readUnit(String function, Expr unit) {
-    return String.valueOf(slots.evaluateConstant(unit, "The unit of " + function).value())
-        .toLowerCase(Locale.ROOT);
-  }
-
-  /** A constant format without a time of day gives a DATE. */
-  private Expr resolveDateParsing(List<Expr> arguments) {
-    Expr dateTime = OverloadResolver.resolveCall("str_to_date", arguments);
-    boolean isDateFormat =
-        Expressions.isConstant(arguments.getLast())
-            && slots.pinAndFold(arguments.getLast()) instanceof Constant(_, String format)
-            && !TIME_SPECIFIER.matcher(format).find();
-    return isDateFormat ? dateTime.castTo(Types.DATE) : dateTime;
   }
 
   /** Returns {@code arguments}, if there are {@code minCount} to {@code maxCount} of them. */

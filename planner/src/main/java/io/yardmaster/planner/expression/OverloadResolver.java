@@ -1,5 +1,7 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
+
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Parameter;
 import io.yardmaster.engine.expression.Signature;
@@ -21,7 +23,7 @@ final class OverloadResolver {
 
   private OverloadResolver() {}
 
-  static Expr resolveCall(String name, List<Expr> arguments) {
+  static Expr.Call resolveCall(String name, List<Expr> arguments) {
     List<Signature> signatures = BuiltInFunctions.REGISTRY.getSignatures(name);
     Signature signature =
         signatures.stream()
@@ -36,18 +38,22 @@ final class OverloadResolver {
     int cost = 0;
     for (int index = 0; index < arguments.size(); index++) {
       Parameter parameter = signature.getParameter(index, arguments.size());
-      cost += getConversionCost(arguments.get(index).type(), parameter);
+      cost += getConversionCost(arguments.get(index), parameter);
     }
     return cost;
   }
 
   /** The costs make mixed arithmetic DOUBLE if an operand is inexact or a string, else DECIMAL. */
-  private static int getConversionCost(DataType type, Parameter parameter) {
+  private static int getConversionCost(Expr argument, Parameter parameter) {
+    DataType type = argument.type();
     if (parameter.accepts(type)) {
       return 0;
     }
     boolean isIntegral =
-        Coercions.isIntegral(type) || Types.isTemporal(type) || type.equals(Coercions.UNKNOWN);
+        Coercions.isIntegral(type)
+            || Types.isTemporal(type)
+            || type.equals(Coercions.UNKNOWN)
+            || HexLiterals.isHexLiteral(argument);
     return switch (parameter) {
       case INTEGER -> isIntegral ? 1 : 10;
       case DECIMAL -> isIntegral ? 2 : 5;
@@ -71,19 +77,22 @@ final class OverloadResolver {
       converted.add(
           switch (signature.getParameter(converted.size(), argumentCount)) {
             case T -> Coercions.coerce(argument, sharedType);
-            case ANY -> Coercions.ensureType(argument);
-            case BOOLEAN -> Coercions.cast(argument, Types.BOOLEAN);
-            case INTEGER -> Coercions.cast(argument, Types.isInteger(type) ? type : Types.BIGINT);
-            case DECIMAL -> Coercions.cast(argument, Coercions.toDecimal(type));
-            case DOUBLE -> Coercions.cast(argument, Types.DOUBLE);
-            case STRING -> Coercions.cast(argument, Types.STRING);
-            case TEMPORAL -> Coercions.castToTemporal(argument);
+            case ANY -> Conversions.convertToResult(argument);
+            case BOOLEAN -> convertValue(argument, Types.BOOLEAN);
+            case INTEGER -> convertValue(argument, Types.isInteger(type) ? type : Types.BIGINT);
+            case DECIMAL ->
+                Types.isFloatingPoint(type)
+                    ? Conversions.convertOrFail(argument, Coercions.toDecimal(type))
+                    : convertValue(argument, Coercions.toDecimal(type));
+            case DOUBLE -> convertValue(argument, Types.DOUBLE);
+            case STRING -> convertValue(argument, Types.STRING);
+            case TEMPORAL -> Coercions.coerceToTemporal(argument);
           });
     }
     return converted;
   }
 
-  private static Expr limitScale(Expr.Call call) {
+  private static Expr.Call limitScale(Expr.Call call) {
     boolean isProduct = call.function().equals("multiply");
     if (call.type().getScale() <= MIN_REDUCED_SCALE
         || !(isProduct || call.function().equals("divide"))) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The placeholders of one plan for values that change between executions.
@@ -23,8 +24,7 @@ import java.util.Map;
 public final class Slots {
   private static final String FUNCTION = "$slot";
 
-  private final List<Constant> arguments;
-  private final PlanningContext context;
+  private final Function<SlotSource, Constant> valueReader;
   private final Map<SlotSource, Integer> indexes = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
   private final ConstantFolder pinningFolder = new ConstantFolder(this::pinSlot);
@@ -40,13 +40,24 @@ public final class Slots {
   }
 
   public Slots(List<Constant> arguments, PlanningContext context) {
-    this.arguments = arguments;
-    this.context = context;
+    this(source -> source.readValue(arguments, context));
+  }
+
+  private Slots(Function<SlotSource, Constant> valueReader) {
+    this.valueReader = valueReader;
+  }
+
+  /** Returns an instance for expressions that read no argument, variable or session value. */
+  static Slots createEmpty() {
+    return new Slots(
+        source -> {
+          throw new IllegalStateException("Cannot read source=" + source);
+        });
   }
 
   /** Returns the placeholder for {@code source}. Equal sources give equal placeholders. */
   public Expr createPlaceholder(SlotSource source) {
-    Constant value = source.readValue(arguments, context);
+    Constant value = valueReader.apply(source);
     int index = indexes.computeIfAbsent(source, _ -> slots.size());
     if (index == slots.size()) {
       slots.add(new Slot(source, value, false));
@@ -54,10 +65,7 @@ public final class Slots {
     if (value.value() == null) {
       return value; // The shape implies the value.
     }
-    return new Expr.Call(
-        FUNCTION,
-        value.type(),
-        List.of(createConstant((long) index), createConstant(ValueShape.of(value).dateText())));
+    return new Expr.Call(FUNCTION, value.type(), List.of(createConstant((long) index), value));
   }
 
   /**
@@ -75,7 +83,7 @@ public final class Slots {
 
   /** Returns {@code expression} with its slots pinned and replaced, and its constants folded. */
   public Expr pinAndFold(Expr expression) {
-    return pinningFolder.fold(expression);
+    return pinningFolder.fold(SqlTypes.eraseTypes(expression));
   }
 
   private Constant pinSlot(int index) {
@@ -102,8 +110,8 @@ public final class Slots {
     return switch (expression) {
       case Constant constant -> ValueShape.of(constant);
       case Expr.Call call when isPlaceholder(call) ->
-          new ValueShape(call.type(), call.arguments().getLast().equals(Expressions.TRUE));
-      default -> new ValueShape(expression.type(), false);
+          ValueShape.of((Constant) call.arguments().getLast());
+      default -> ValueShape.of(expression.type());
     };
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 import static io.yardmaster.planner.expression.FunctionResolver.checkArgumentCount;
 
@@ -107,7 +108,7 @@ public final class WindowResolver {
 
   private Expr readCount(String function, Expr argument, long minValue) {
     String description = "The count or offset of " + function;
-    Constant count = slots.evaluateConstant(Coercions.cast(argument, Types.BIGINT), description);
+    Constant count = slots.evaluateConstant(convertValue(argument, Types.BIGINT), description);
     if (!(count.value() instanceof Long value && value >= minValue && value <= Integer.MAX_VALUE)) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,

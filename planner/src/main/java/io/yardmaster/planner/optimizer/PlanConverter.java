@@ -11,6 +11,7 @@ import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.SortExpression;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.expression.WindowExpression;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -33,7 +34,7 @@ import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.Union;
 import org.apache.calcite.rel.logical.LogicalValues;
 
-/** Converts optimized algebra to a {@link LogicalPlan}. */
+/** Converts optimized algebra to a {@link LogicalPlan}, which has only the engine's types. */
 final class PlanConverter {
   private final ExpressionConverter converter;
   private final RowCountEstimator estimator;
@@ -51,7 +52,7 @@ final class PlanConverter {
       case SourceNode source -> source.getSource();
       case LogicalValues values ->
           new LogicalPlan.Values(
-              Expr.getTypes(Algebra.getColumns(values)),
+              Expr.getTypes(eraseTypes(Algebra.getColumns(values))),
               values.getTuples().stream()
                   .map(
                       row ->
@@ -77,7 +78,7 @@ final class PlanConverter {
 
   private LogicalPlan convertFilter(Filter filter) {
     LogicalPlan input = convertNode(filter.getInput());
-    Expr predicate = converter.toEngine(filter.getCondition());
+    Expr predicate = SqlTypes.eraseTypes(converter.toEngine(filter.getCondition()));
     double rowCount = estimator.estimateRowCount(filter);
     return input instanceof LogicalPlan.Scan scan && scan.predicate() == null
         ? new LogicalPlan.Scan(
@@ -130,10 +131,15 @@ final class PlanConverter {
       case WindowCall.Aggregation(AggregateCall call, Frame frame) ->
           new WindowCall.Aggregation(
               new AggregateCall(
-                  call.kind(), arguments, call.distinct(), call.orderKeys(), call.type()),
+                  call.kind(),
+                  arguments,
+                  call.distinct(),
+                  call.orderKeys(),
+                  SqlTypes.eraseType(call.type())),
               frame);
       case WindowCall.Analytic call ->
-          new WindowCall.Analytic(call.kind(), arguments, call.frame(), call.type());
+          new WindowCall.Analytic(
+              call.kind(), arguments, call.frame(), SqlTypes.eraseType(call.type()));
     };
   }
 
@@ -147,7 +153,7 @@ final class PlanConverter {
               columns.findOrAddAll(call.arguments()),
               call.distinct(),
               convertSortKeys(call.orderBy(), columns),
-              call.getType()));
+              SqlTypes.eraseType(call.getType())));
     }
     return new LogicalPlan.Aggregate(
         convertNode(aggregate.getInput()),
@@ -176,7 +182,7 @@ final class PlanConverter {
     UnaryOperator<Expr> skipAddedColumns =
         value ->
             Expressions.mapColumns(value, index -> index < leftWidth ? index : index + addedCount);
-    List<Expr> residual = converter.toEngine(condition.residual());
+    List<Expr> residual = eraseTypes(converter.toEngine(condition.residual()));
     LogicalPlan joined =
         new LogicalPlan.Join(
             convertJoinType(join.getJoinType()),
@@ -212,8 +218,13 @@ final class PlanConverter {
   }
 
   private static LogicalPlan createProject(LogicalPlan input, List<Expr> expressions) {
-    return expressions.equals(Expressions.referenceColumns(input.types()))
+    List<Expr> erased = eraseTypes(expressions);
+    return erased.equals(Expressions.referenceColumns(input.types()))
         ? input
-        : new LogicalPlan.Project(input, expressions);
+        : new LogicalPlan.Project(input, erased);
+  }
+
+  private static List<Expr> eraseTypes(List<Expr> expressions) {
+    return expressions.stream().map(SqlTypes::eraseTypes).toList();
   }
 }

@@ -29,6 +29,9 @@ public sealed interface SqlExpression {
   /** A {@code ?}. {@code index} counts from 0 in the order of the text. */
   record Parameter(int index, int tokenIndex) implements Argument {}
 
+  /** {@code 0x1F} or {@code X'1F'}, with an even number of {@code digits}. */
+  record HexLiteral(String digits) implements SqlExpression {}
+
   /** {@code [[database.]table.]column}. */
   record ColumnName(List<String> parts) implements SqlExpression {}
 

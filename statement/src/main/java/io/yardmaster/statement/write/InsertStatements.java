@@ -173,7 +173,7 @@ public final class InsertStatements {
                 type,
                 RowConverter.getDefault(
                     column, context.getStartTime(), context.getVariables().getTimeZone()))
-            : queries.evaluateConstant(context, value);
+            : queries.evaluateConstant(context, SqlLoads.adaptToColumn(value, column));
     return constant.value() == null ? null : TextCodec.format(constant.value(), constant.type());
   }
 }

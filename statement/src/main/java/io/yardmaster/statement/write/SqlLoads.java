@@ -5,14 +5,18 @@ import static io.yardmaster.statement.support.Errors.createError;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,17 @@ final class SqlLoads {
     return LoadRequest.builder(table, context.getIdentity().user())
         .setTimeZone(context.getVariables().getTimeZone())
         .setTimeout(context.getRemainingTime());
+  }
+
+  /**
+   * Gives a hexadecimal literal, which is a string or a number, the meaning that fits {@code
+   * column}.
+   */
+  static SqlExpression adaptToColumn(SqlExpression value, ColumnDefinition column) {
+    String typeName = Types.isString(column.getColumn().getType()) ? "char" : "bigint";
+    return value instanceof SqlExpression.HexLiteral
+        ? new SqlExpression.Cast(value, typeName, List.of())
+        : value;
   }
 
   /** Loads batches until {@code source} returns null. A failure before the commit aborts all. */

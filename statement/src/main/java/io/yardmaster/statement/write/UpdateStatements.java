@@ -227,13 +227,14 @@ public final class UpdateStatements {
     rewrite
         .assignments()
         .forEach(
-            (name, value) ->
-                checkValid(
-                    values.put(
-                            definition.getColumns(Tables.getColumnIndex(definition, name)), value)
-                        == null,
-                    "Cannot update key column '%s'",
-                    name));
+            (name, value) -> {
+              ColumnDefinition column =
+                  definition.getColumns(Tables.getColumnIndex(definition, name));
+              checkValid(
+                  values.put(column, SqlLoads.adaptToColumn(value, column)) == null,
+                  "Cannot update key column '%s'",
+                  name);
+            });
 
     List<SelectItem> items =
         Stream.concat(values.values().stream(), Stream.of(createSequenceCheck(definition, values)))
