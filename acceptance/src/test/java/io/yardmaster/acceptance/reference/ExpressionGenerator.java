@@ -1,7 +1,10 @@
 package io.yardmaster.acceptance.reference;
 
+import static io.yardmaster.acceptance.reference.ValueType.BOOLEAN;
 import static io.yardmaster.acceptance.reference.ValueType.DATE;
+import static io.yardmaster.acceptance.reference.ValueType.DATETIME;
 import static io.yardmaster.acceptance.reference.ValueType.DECIMAL;
+import static io.yardmaster.acceptance.reference.ValueType.DOUBLE;
 import static io.yardmaster.acceptance.reference.ValueType.INTEGER;
 import static io.yardmaster.acceptance.reference.ValueType.STRING;
 
@@ -12,7 +15,8 @@ import java.util.regex.Pattern;
 /**
  * Generates exact expressions that mean the same in Yardmaster and DuckDB. In a template, an
  * upper-case letter after {@code $} is an expression and a lower-case one a literal: I integer, N
- * decimal, S string, D date, T one type for the whole template, P a predicate.
+ * decimal, S string, D date, B boolean, F double, M datetime, T one type for the whole template, P
+ * a predicate. Only DuckDB reads what is in a comment.
  */
 final class ExpressionGenerator {
   private static final Pattern HOLE = Pattern.compile("\\$(.)");
@@ -35,7 +39,30 @@ final class ExpressionGenerator {
               "abs($I)",
               "day($D)",
               "instr($S, $S)",
-              "CAST($N AS BIGINT)"),
+              "CAST(/*trunc*/($N) AS BIGINT)",
+              "CAST(/*trunc*/($F) AS BIGINT)",
+              "CAST($B AS INT)",
+              "hour($M)",
+              "(/*CAST(trunc*/($N)/* AS BIGINT)*/ & 3)"),
+          BOOLEAN,
+          List.of("$P", "(NOT $B)", "CAST($I AS BOOLEAN)"),
+          DOUBLE,
+          List.of(
+              "($F + $F)",
+              "($F - $I)",
+              "($F * $n)",
+              "($I / 4)",
+              "round($F)",
+              "floor($F)",
+              "abs($F)"),
+          DATETIME,
+          List.of(
+              "($M + INTERVAL $i HOUR)",
+              "($M + INTERVAL 1 MICROSECOND)",
+              "($D + INTERVAL 12 HOUR)",
+              "date_trunc('second', $M)",
+              "CAST($D AS DATETIME)",
+              "coalesce($M, $D)"),
           DECIMAL,
           List.of(
               "($N + $N)",
@@ -77,6 +104,13 @@ final class ExpressionGenerator {
           "($I <= $n)",
           "($I > $n)",
           "($I = $N)",
+          "$B",
+          "($F > $I)",
+          "($F <= $n)",
+          "($M >= $D)",
+          "($M < '2024-02-29 12:00:00.5')",
+          "(CAST($M AS DATE) = $d)",
+          "(CAST($M AS DATE) > $d)",
           "($D < TIMESTAMP '2024-02-29 12:00:00')",
           "($D >= '2024-02-28')",
           "($T IS NULL)",
@@ -152,6 +186,9 @@ final class ExpressionGenerator {
           case 'N' -> DECIMAL;
           case 'S' -> STRING;
           case 'D' -> DATE;
+          case 'B' -> BOOLEAN;
+          case 'F' -> DOUBLE;
+          case 'M' -> DATETIME;
           default -> sharedType;
         };
     return Character.isUpperCase(letter)

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -167,8 +168,9 @@ class GeneratedQueryTest {
     List<String> expectedRows;
     try {
       expectedRows = formatRows(reference.readRows(translateToDuckDb(sql)), isOrdered);
-    } catch (SQLException _) {
+    } catch (SQLException e) {
       refusedByReferenceCount++;
+      System.out.printf("Refused by DuckDB: %.200s%n", e.getMessage());
       return;
     }
     comparedCount++;
@@ -200,7 +202,10 @@ class GeneratedQueryTest {
   }
 
   private static String translateToDuckDb(String sql) {
-    return sql.replace("<=>", "IS NOT DISTINCT FROM").replace(" DIV ", " // ");
+    return sql.replace("<=>", "IS NOT DISTINCT FROM")
+        .replace(" DIV ", " // ")
+        .replace("/*", "")
+        .replace("*/", "");
   }
 
   private void reportFailure(String description) {
@@ -220,6 +225,7 @@ class GeneratedQueryTest {
       case null -> "NULL";
       case Double number -> formatValue(new BigDecimal(number.toString(), COMPARED_DIGITS));
       case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+      case Timestamp timestamp -> timestamp.toLocalDateTime().toString();
       default -> value.toString();
     };
   }

@@ -1,7 +1,10 @@
 package io.yardmaster.acceptance.reference;
 
+import static io.yardmaster.acceptance.reference.ValueType.BOOLEAN;
 import static io.yardmaster.acceptance.reference.ValueType.DATE;
+import static io.yardmaster.acceptance.reference.ValueType.DATETIME;
 import static io.yardmaster.acceptance.reference.ValueType.DECIMAL;
+import static io.yardmaster.acceptance.reference.ValueType.DOUBLE;
 import static io.yardmaster.acceptance.reference.ValueType.INTEGER;
 import static io.yardmaster.acceptance.reference.ValueType.STRING;
 import static java.util.stream.Collectors.joining;
@@ -15,14 +18,19 @@ import java.util.stream.IntStream;
  * table's contents with a query.
  */
 enum ModelTable {
-  DUPLICATE("SELECT c0, c1, c2, c3, c4, c5 FROM %s"),
-  UNIQUE("SELECT DISTINCT ON (c0, c1) c0, c1, c2, c3, c4, c5 FROM %s ORDER BY position DESC"),
+  DUPLICATE("SELECT * EXCLUDE (position) FROM %s"),
+  UNIQUE("SELECT DISTINCT ON (c0, c1) * EXCLUDE (position) FROM %s ORDER BY position DESC"),
   AGGREGATE(
-      "SELECT c0, c1, sum(c2)::BIGINT c2, max(c3) c3, last(c4 ORDER BY position) c4, min(c5) c5 FROM %s GROUP BY c0, c1");
+      """
+      SELECT c0, c1, sum(c2)::BIGINT c2, max(c3) c3, last(c4 ORDER BY position) c4, min(c5) c5,
+        any_value(c6 ORDER BY position DESC) c6, sum(c7) c7, max(c8) c8
+      FROM %s GROUP BY c0, c1
+      """);
 
   static final List<ValueType> COLUMN_TYPES =
-      List.of(DATE, INTEGER, INTEGER, DECIMAL, STRING, DATE);
-  private static final List<String> AGGREGATIONS = List.of("", "", "SUM", "MAX", "REPLACE", "MIN");
+      List.of(DATE, INTEGER, INTEGER, DECIMAL, STRING, DATE, BOOLEAN, DOUBLE, DATETIME);
+  private static final List<String> AGGREGATIONS =
+      List.of("", "", "SUM", "MAX", "REPLACE", "MIN", "REPLACE_IF_NOT_NULL", "SUM", "MAX");
 
   private final String contentsQuery;
 
@@ -53,7 +61,7 @@ enum ModelTable {
 
   String formatReferenceLoad(String rows) {
     String log = getTableName() + "_log";
-    return "INSERT INTO %s (c0, c1, c2, c3, c4, c5) VALUES %s; CREATE OR REPLACE TABLE %s AS %s"
+    return "INSERT INTO %s (c0, c1, c2, c3, c4, c5, c6, c7, c8) VALUES %s; CREATE OR REPLACE TABLE %s AS %s"
         .formatted(log, rows, getTableName(), contentsQuery.formatted(log));
   }
 

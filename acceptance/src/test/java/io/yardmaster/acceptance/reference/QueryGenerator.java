@@ -1,6 +1,7 @@
 package io.yardmaster.acceptance.reference;
 
 import static io.yardmaster.acceptance.reference.ValueType.DECIMAL;
+import static io.yardmaster.acceptance.reference.ValueType.DOUBLE;
 import static io.yardmaster.acceptance.reference.ValueType.INTEGER;
 import static java.util.stream.Collectors.joining;
 
@@ -34,9 +35,16 @@ final class QueryGenerator {
     }
     String function =
         choices.chooseText(
-            "avg(c1)", "var_pop(c1)", "stddev_samp(c2)", "median(c1)", "sum(c1) / count(c2)");
+            "avg(c1)",
+            "var_pop(c1)",
+            "stddev_samp(c2)",
+            "median(c1)",
+            "sum(c1) / count(c2)",
+            "sum(c3)",
+            "avg(c3)");
     return "SELECT c0, %s FROM (%s) q GROUP BY c0"
-        .formatted(function, generateQuery(List.of(choices.chooseType(), INTEGER, DECIMAL)));
+        .formatted(
+            function, generateQuery(List.of(choices.chooseType(), INTEGER, DECIMAL, DOUBLE)));
   }
 
   String generateQuery(List<ValueType> types) {
@@ -176,7 +184,7 @@ final class QueryGenerator {
             case INTEGER ->
                 choices.chooseText("sum(", "count(", "count(DISTINCT ", "sum(DISTINCT ", "max(");
             case DECIMAL -> choices.chooseText("sum(", "sum(DISTINCT ", "min(");
-            case STRING, DATE -> choices.chooseText("min(", "max(");
+            case STRING, DATE, BOOLEAN, DOUBLE, DATETIME -> choices.chooseText("min(", "max(");
           };
       operands.add(new Operand(function + generatePlainValue(type, input.operands()) + ")", type));
     }
