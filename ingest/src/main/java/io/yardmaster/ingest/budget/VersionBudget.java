@@ -1,8 +1,5 @@
 package io.yardmaster.ingest.budget;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.transaction.RowsetObserver;
@@ -14,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Tells a group of loads when it may leave. Rule P6 has two limits, and each has its own feedback
@@ -28,13 +26,10 @@ public final class VersionBudget implements RowsetObserver {
   /** Covers the delay of the compaction limit, and the merge itself. */
   private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** After this long one partition is evidence enough: a slow node may have few busy ones. */
-  private static final Duration LONG_MERGE_TIMEOUT = Duration.ofSeconds(15);
-
-  /** Rowset sizes can delay the merge of one partition; several at once mean a saturated node. */
-  private static final int MIN_STARVED_PARTITIONS = 3;
-
-  /** On a saturated node, a load is alone if its partition was idle for this many intervals. */
+  /**
+   * While the cluster is throttled, a load is alone if its partition was idle for this many
+   * intervals.
+   */
   private static final int IDLE_INTERVAL_COUNT = 3;
 
   private final EventLoop loop;
@@ -105,18 +100,12 @@ public final class VersionBudget implements RowsetObserver {
       return;
     }
     loop.schedule(UPDATE_INTERVAL, this::updateThrottle);
-    Multiset<Long> starvingNodeIds = LinkedHashMultiset.create();
+    Set<Long> starvingNodeIds = new TreeSet<>();
     for (PartitionPacer pacer : pacers.values()) {
       pacer
           .findStarvingNodeIds(MERGE_TIMEOUT, nowNanos - EVIDENCE_NANOS)
           .forEach(starvingNodeIds::add);
-      pacer
-          .findStarvingNodeIds(LONG_MERGE_TIMEOUT, nowNanos - EVIDENCE_NANOS)
-          .forEach(nodeId -> starvingNodeIds.add(nodeId, MIN_STARVED_PARTITIONS));
     }
-    throttle.exchangeStatus(
-        Sets.filter(
-            starvingNodeIds.elementSet(),
-            id -> starvingNodeIds.count(id) >= MIN_STARVED_PARTITIONS));
+    throttle.exchangeStatus(starvingNodeIds);
   }
 }

@@ -27,8 +27,11 @@ public final class CompactionThrottle {
   /** Leaves room for the imbalance that rebalancing tolerates, and lets a backlog drain. */
   private static final double TARGET_UTILIZATION = 0.88;
 
-  /** While no node is saturated the estimates rise, which corrects a capacity measured too low. */
-  private static final double CAPACITY_GROWTH_PER_SECOND = 0.0003;
+  /**
+   * While no node is saturated the estimates rise, slowly at first, which corrects a capacity
+   * measured too low.
+   */
+  private static final double CAPACITY_DOUBLING_SECONDS = 900;
 
   /**
    * The change of the interval per second and unit of relative rate error: relative up to an
@@ -156,6 +159,6 @@ public final class CompactionThrottle {
   }
 
   private double getGrowthFactor() {
-    return 1 + CAPACITY_GROWTH_PER_SECOND * unsaturatedSeconds;
+    return 1 + Math.pow(unsaturatedSeconds / CAPACITY_DOUBLING_SECONDS, 2);
   }
 }
