@@ -114,7 +114,10 @@ public final class ReplicaPlacer {
   /** Chooses the nodes that {@code partitionCount} partitions will use. */
   private Placement placePartition(
       NodeRanking ranking, int bucketCount, int replicationFactor, int partitionCount) {
-    int groupSize = term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
+    int maxGroupSize = term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE);
+    // In a single full group, one node's compaction would limit the partition's versions. Halving
+    // it adds few calls.
+    int groupSize = bucketCount > maxGroupSize ? maxGroupSize : Math.ceilDiv(maxGroupSize, 2);
     Placement.Builder placement = Placement.newBuilder().setReplicationFactor(replicationFactor);
     List<StorageNode> chosen = new ArrayList<>();
     for (int bucket = 0; bucket < bucketCount; bucket++) {
