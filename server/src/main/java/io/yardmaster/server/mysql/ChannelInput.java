@@ -33,10 +33,12 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final BlockingQueue<ByteBuf> chunks = new LinkedBlockingQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final ReadTimeout readTimeout;
   private ByteBuf currentChunk = Unpooled.EMPTY_BUFFER;
 
   ChannelInput(Channel channel) {
     this.channel = channel;
+    this.readTimeout = new ReadTimeout(channel.eventLoop(), channel::close);
   }
 
   @Override
@@ -53,6 +55,7 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    readTimeout.close();
     chunks.add(END_OF_INPUT);
   }
 
@@ -123,9 +126,9 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
   }
 
   private ByteBuf takeChunk(long deadlineNanos) {
-    ByteBuf chunk = pollChunk(deadlineNanos);
-    if (chunk == null || !chunk.isReadable()) {
-      throw new ConnectionClosedException(chunk == null ? "read timeout" : "end of input");
+    ByteBuf chunk = awaitChunk(deadlineNanos);
+    if (!chunk.isReadable()) {
+      throw new ConnectionClosedException("end of input or read timeout");
     }
     if (queuedBytes.getAndAdd(-chunk.readableBytes()) > MAX_QUEUED_BYTES) {
       channel.eventLoop().execute(this::updateAutoRead);
@@ -133,12 +136,15 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
     return chunk;
   }
 
-  private @Nullable ByteBuf pollChunk(long deadlineNanos) {
+  private ByteBuf awaitChunk(long deadlineNanos) {
+    readTimeout.beginRead(deadlineNanos);
     try {
-      return chunks.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      return chunks.take();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return END_OF_INPUT;
+    } finally {
+      readTimeout.endRead();
     }
   }
 

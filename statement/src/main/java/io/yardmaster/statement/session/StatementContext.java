@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import io.yardmaster.consensus.ConsensusSettings;
 import static io.yardmaster.sql.Syntax.decodeName;
 import static io.yardmaster.statement.support.Errors.createError;
 
@@ -118,7 +119,7 @@ public final class StatementContext implements AutoCloseable {
   /** Returns the statement's snapshot. The first call takes the read barrier (S8). */
   public MetadataImage getImage() {
     if (image == null) {
-      image = awaitResult(cluster.metadata().awaitReadBarrier());
+      image = awaitReadBarrier();
     }
     return image;
   }
@@ -196,13 +197,8 @@ public final class StatementContext implements AutoCloseable {
    * Waits for {@code future}, the deadline or a cancellation. It leaves {@code future} unchanged.
    */
   public <T> T awaitResult(CompletableFuture<T> future) {
-    CompletableFuture<T> result = future.copy();
-    runOnCancellation(
-        () ->
-            result.completeExceptionally(
-                new YardmasterException(ErrorCode.CANCELLED, "Query execution was interrupted")));
     try {
-      return Uninterruptibles.getUninterruptibly(result, getRemainingTime());
+      return Uninterruptibles.getUninterruptibly(createCancellableCopy(future), getRemainingTime());
     } catch (ExecutionException e) {
       throw YardmasterException.from(e);
     } catch (TimeoutException e) {
@@ -230,6 +226,24 @@ public final class StatementContext implements AutoCloseable {
 
   void cancelStatement() {
     cancellation.complete(true);
+  }
+
+  /** A timed wait wakes the JDK's timer thread twice, and the barrier has a timeout of its own. */
+  private MetadataImage awaitReadBarrier() {
+    CompletableFuture<MetadataImage> barrier = cluster.metadata().awaitReadBarrier();
+    Duration barrierTimeout = cluster.settings().get(ConsensusSettings.READ_BARRIER_TIMEOUT);
+    return getRemainingTime().compareTo(barrierTimeout) > 0
+        ? Futures.await(createCancellableCopy(barrier))
+        : awaitResult(barrier);
+  }
+
+  private <T> CompletableFuture<T> createCancellableCopy(CompletableFuture<T> future) {
+    CompletableFuture<T> copy = future.copy();
+    runOnCancellation(
+        () ->
+            copy.completeExceptionally(
+                new YardmasterException(ErrorCode.CANCELLED, "Query execution was interrupted")));
+    return copy;
   }
 
   private Duration getTimeout() {
