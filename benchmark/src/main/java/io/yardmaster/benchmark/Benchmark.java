@@ -19,6 +19,7 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.CheckResult;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -32,12 +33,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** Prepares the tables once, and then measures and checks each run on them. */
 final class Benchmark implements AutoCloseable {
   private static final int PROGRESS_INTERVAL_SECONDS = 10;
   private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
   private static final int MAX_PRINTED_ERROR_COUNT = 8;
+  private static final int MAX_CARRIER_THREAD_COUNT = 8;
 
   private final WorkloadOptions options;
   private final Deployment deployment;
@@ -104,6 +107,7 @@ final class Benchmark implements AutoCloseable {
     Progress.print(
         "Preloading %.0f rows".formatted(options.rowsPerTablet * warehouse.getTabletCount()));
     driver.preloadRows(options.rowsPerTablet);
+    limitCarrierThreads();
     Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
     driver.openConnections(options.getConnectionCount());
     Progress.print("Warming up for %d s".formatted(options.warmUpSeconds));
@@ -120,6 +124,13 @@ final class Benchmark implements AutoCloseable {
       Polling.sleep(Duration.ofSeconds(options.warmUpSeconds).dividedBy(rateFactors.size()));
       printErrors(traffic.stop(Duration.ofSeconds(options.drainSeconds)));
     }
+  }
+
+  /** With a carrier for every core, nearly every request would wake an idle one. */
+  private static void limitCarrierThreads() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+        .setParallelism(Math.min(coreCount, MAX_CARRIER_THREAD_COUNT));
   }
 
   private int runScenario(Scenario scenario, TrafficShape shape, Report report) throws IOException {

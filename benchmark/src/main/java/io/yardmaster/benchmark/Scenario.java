@@ -2,6 +2,8 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.BackgroundJob;
 import io.yardmaster.benchmark.driver.LoadTransport;
+import io.yardmaster.benchmark.driver.QueryStyle;
+import io.yardmaster.benchmark.driver.ReaderJob;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +23,12 @@ enum Scenario {
   QUERY_BURST,
   LOOK_UPS,
   ZIPF_LOOK_UPS,
+  UNIQUE_QUERIES,
+  PREPARED_QUERIES,
+  CONNECTION_PER_QUERY,
+  ANALYSTS,
+  EXPORTS,
+  SLOW_READERS,
   OVERLOAD,
   LOAD_BURST,
   BACKFILL,
@@ -62,6 +70,24 @@ enum Scenario {
       case TWO_PHASE -> LoadTransport.TWO_PHASE;
       case INSERT -> LoadTransport.INSERT;
       default -> LoadTransport.KEEP_ALIVE;
+    };
+  }
+
+  QueryStyle getQueryStyle() {
+    return switch (this) {
+      case UNIQUE_QUERIES -> QueryStyle.UNIQUE_TEXT;
+      case PREPARED_QUERIES -> QueryStyle.PREPARED;
+      case CONNECTION_PER_QUERY -> QueryStyle.CONNECTION_PER_QUERY;
+      default -> QueryStyle.TEXT;
+    };
+  }
+
+  Optional<ReaderJob> findReaderJob() {
+    return switch (this) {
+      case ANALYSTS -> Optional.of(ReaderJob.AD_HOC);
+      case EXPORTS -> Optional.of(ReaderJob.EXPORT);
+      case SLOW_READERS -> Optional.of(ReaderJob.SLOW_EXPORT);
+      default -> Optional.empty();
     };
   }
 

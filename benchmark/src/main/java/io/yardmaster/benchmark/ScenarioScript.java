@@ -49,6 +49,7 @@ final class ScenarioScript {
       return;
     }
     scenario.findBackgroundJob().ifPresent(traffic::startBackgroundJob);
+    scenario.findReaderJob().ifPresent(traffic::startReaders);
     Polling.sleep(duration.dividedBy(3));
     try (Fault _ = startEvent(traffic)) {
       Polling.sleep(duration.dividedBy(3));

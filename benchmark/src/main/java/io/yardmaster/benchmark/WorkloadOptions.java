@@ -236,7 +236,8 @@ final class WorkloadOptions {
                   queryRate,
                   mix,
                   scenario == Scenario.RANDOM_FAULTS,
-                  scenario.getLoadTransport()));
+                  scenario.getLoadTransport(),
+                  scenario.getQueryStyle()));
         }
       }
     }

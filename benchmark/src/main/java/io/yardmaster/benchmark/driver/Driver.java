@@ -142,7 +142,12 @@ public final class Driver implements AutoCloseable {
         warehouse.getTables(),
         table -> {
           if (!querySender
-              .sendQuery(QueryGenerator.createAuditQuery(table), scheduledNanos, true, log)
+              .sendQuery(
+                  QueryGenerator.createAuditQuery(table),
+                  QueryStyle.TEXT,
+                  scheduledNanos,
+                  true,
+                  log)
               .join()) {
             unreadableTables.add(
                 new Violation(
@@ -168,6 +173,14 @@ public final class Driver implements AutoCloseable {
 
   List<CoordinatorClient> getCoordinators() {
     return coordinators;
+  }
+
+  List<CoordinatorClient> getTrafficClients() {
+    return trafficClients;
+  }
+
+  History getHistory() {
+    return history;
   }
 
   String getDatabase() {

@@ -10,10 +10,12 @@ import io.yardmaster.testing.history.LoadRecord;
 import io.yardmaster.testing.history.Query;
 import io.yardmaster.testing.history.QueryRecord;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -37,14 +39,21 @@ final class QuerySender implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_CONCURRENT_LOGIN_COUNT = 32;
+  private static final String PREPARED_STATEMENT_OPTIONS =
+      "&useServerPrepStmts=true&cachePrepStmts=true&prepStmtCacheSqlLimit=2048";
 
   private record PendingQuery(
       long id,
       Query query,
+      QueryStyle style,
       long scheduledNanos,
       boolean audit,
       RequestLog log,
       CompletableFuture<Boolean> answered) {}
+
+  private interface Execution {
+    ResultSet executeQuery() throws SQLException;
+  }
 
   private final String database;
   private final History history;
@@ -75,11 +84,12 @@ final class QuerySender implements AutoCloseable {
 
   /** Returns whether {@code query} was answered before it timed out or was abandoned. */
   CompletableFuture<Boolean> sendQuery(
-      Query query, long scheduledNanos, boolean audit, RequestLog log) {
+      Query query, QueryStyle style, long scheduledNanos, boolean audit, RequestLog log) {
     PendingQuery request =
         new PendingQuery(
             lastQueryId.incrementAndGet(),
             query,
+            style,
             scheduledNanos,
             audit,
             log,
@@ -127,7 +137,7 @@ final class QuerySender implements AutoCloseable {
       throws SQLException, InterruptedException {
     loginPermits.acquire();
     try {
-      return coordinator.openConnection();
+      return coordinator.openConnection(PREPARED_STATEMENT_OPTIONS);
     } finally {
       loginPermits.release();
     }
@@ -138,28 +148,69 @@ final class QuerySender implements AutoCloseable {
     if (request.answered().isDone()) {
       return;
     }
-    String sql = QuerySql.formatQuery(database, request.query());
+    try {
+      finishQuery(request, fetchAnswer(request, coordinator, statement));
+    } catch (SQLException e) {
+      recordFailure(request.log(), request.query().shape().name(), e);
+      retryQuery(request);
+    }
+  }
+
+  private QueryRecord fetchAnswer(
+      PendingQuery request, CoordinatorClient coordinator, Statement pooledStatement)
+      throws SQLException {
+    Query query = request.query();
+    return switch (request.style()) {
+      case TEXT, UNIQUE_TEXT -> {
+        String sql =
+            request.style() == QueryStyle.TEXT
+                ? QuerySql.formatQuery(database, query)
+                : QuerySql.formatUniqueQuery(database, query, request.id());
+        yield timeExecution(request, coordinator, () -> pooledStatement.executeQuery(sql));
+      }
+      case PREPARED -> {
+        List<Object> parameters = new ArrayList<>();
+        String sql = QuerySql.formatPreparedQuery(database, query, parameters);
+        try (PreparedStatement statement = pooledStatement.getConnection().prepareStatement(sql)) {
+          for (int index = 0; index < parameters.size(); index++) {
+            statement.setObject(index + 1, parameters.get(index));
+          }
+          yield timeExecution(request, coordinator, statement::executeQuery);
+        }
+      }
+      case CONNECTION_PER_QUERY -> {
+        String sql = QuerySql.formatQuery(database, query);
+        try (Connection connection = coordinator.openConnection();
+            Statement statement = connection.createStatement()) {
+          yield timeExecution(request, coordinator, () -> statement.executeQuery(sql));
+        }
+      }
+    };
+  }
+
+  private static QueryRecord timeExecution(
+      PendingQuery request, CoordinatorClient coordinator, Execution execution)
+      throws SQLException {
     long startNanos = DriverClock.readNanos();
-    try (ResultSet result = statement.executeQuery(sql)) {
+    try (ResultSet result = execution.executeQuery()) {
       long endNanos = DriverClock.readNanos();
       Answer answer = QuerySql.readAnswer(request.query().shape(), result);
-      finishQuery(
-          request,
-          new QueryRecord(
-              request.query(),
-              coordinator.mysqlAddress(),
-              startNanos,
-              endNanos,
-              answer,
-              request.audit()));
-    } catch (SQLException e) {
-      // SQLSTATE class 08 is "connection exception".
-      if (String.valueOf(e.getSQLState()).startsWith("08")) {
-        request.log().recordConnectionFailure();
-      } else {
-        request.log().recordRefusal(request.query().shape() + ": " + e.getMessage());
-      }
-      retryQuery(request);
+      return new QueryRecord(
+          request.query(),
+          coordinator.mysqlAddress(),
+          startNanos,
+          endNanos,
+          answer,
+          request.audit());
+    }
+  }
+
+  static void recordFailure(RequestLog log, String queryKind, SQLException failure) {
+    // SQLSTATE class 08 is "connection exception".
+    if (String.valueOf(failure.getSQLState()).startsWith("08")) {
+      log.recordConnectionFailure();
+    } else {
+      log.recordRefusal(queryKind + ": " + failure.getMessage());
     }
   }
 

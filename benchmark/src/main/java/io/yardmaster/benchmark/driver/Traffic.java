@@ -1,10 +1,12 @@
 package io.yardmaster.benchmark.driver;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.benchmark.workload.LoadGenerator;
 import io.yardmaster.benchmark.workload.QueryGenerator;
 import io.yardmaster.benchmark.workload.Table;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.history.Query;
 import java.time.Duration;
@@ -31,6 +33,14 @@ public final class Traffic {
   private static final int JOB_WRITER_COUNT = 20;
   private static final double DUPLICATE_SHARE = 0.02;
   private static final Duration MAX_DUPLICATE_DELAY = Duration.ofMillis(200);
+
+  /**
+   * From this rate on, a generator wakes once in each {@link #BATCH_INTERVAL_NANOS} instead of for
+   * each arrival. No request is sent early, and the delay counts in its latency.
+   */
+  private static final double MIN_BATCHED_ARRIVALS_PER_SECOND = 5_000;
+
+  private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Driver driver;
   private final TrafficShape shape;
@@ -109,6 +119,17 @@ public final class Traffic {
             task -> Thread.ofPlatform().name("background-job").daemon().start(task)));
   }
 
+  /** Starts the clients of {@code job}, spread over the coordinators. */
+  public void startReaders(ReaderJob job) {
+    for (CoordinatorClient coordinator :
+        Iterables.limit(Iterables.cycle(driver.getTrafficClients()), job.clientCount)) {
+      BackgroundReader reader =
+          new BackgroundReader(
+              job, driver, coordinator, createQueryGenerator(1), stopSignal, backgroundRequests);
+      generators.add(CompletableFuture.runAsync(reader, Thread::startVirtualThread));
+    }
+  }
+
   public RequestLog getBackgroundRequests() {
     return backgroundRequests;
   }
@@ -155,8 +176,12 @@ public final class Traffic {
                 LongConsumer arrival = preparation.get();
                 scheduledNanos +=
                     (long) (random.nextExponential() / arrivalsPerSecond.getAsDouble() * 1e9);
+                long wakeUpNanos =
+                    arrivalsPerSecond.getAsDouble() < MIN_BATCHED_ARRIVALS_PER_SECOND
+                        ? scheduledNanos
+                        : Math.ceilDiv(scheduledNanos, BATCH_INTERVAL_NANOS) * BATCH_INTERVAL_NANOS;
                 if (Uninterruptibles.awaitUninterruptibly(
-                    stopSignal, Duration.ofNanos(scheduledNanos - DriverClock.readNanos()))) {
+                    stopSignal, Duration.ofNanos(wakeUpNanos - DriverClock.readNanos()))) {
                   // A prepared load has locked its keys, so it is sent early rather than dropped.
                   scheduledNanos = Math.min(scheduledNanos, DriverClock.readNanos());
                 }
@@ -230,7 +255,10 @@ public final class Traffic {
   private LongConsumer prepareQueries(List<Query> arrival) {
     return scheduledNanos ->
         arrival.forEach(
-            query -> driver.getQuerySender().sendQuery(query, scheduledNanos, false, queries));
+            query ->
+                driver
+                    .getQuerySender()
+                    .sendQuery(query, shape.queryStyle(), scheduledNanos, false, queries));
   }
 
   private QueryGenerator createQueryGenerator(double queriesPerSecond) {

@@ -17,7 +17,8 @@ public record TrafficShape(
     double queriesPerSecond,
     QueryMix queryMix,
     boolean readBack,
-    LoadTransport loadTransport) {
+    LoadTransport loadTransport,
+    QueryStyle queryStyle) {
   public TrafficShape(
       double loadsPerMinute,
       int closedLoopClientCount,
@@ -30,7 +31,8 @@ public record TrafficShape(
         queriesPerSecond,
         queryMix,
         readBack,
-        LoadTransport.KEEP_ALIVE);
+        LoadTransport.KEEP_ALIVE,
+        QueryStyle.TEXT);
   }
 
   public TrafficShape scaleRates(double factor) {
@@ -40,6 +42,7 @@ public record TrafficShape(
         factor * queriesPerSecond,
         queryMix,
         readBack,
-        loadTransport);
+        loadTransport,
+        queryStyle);
   }
 }

@@ -109,7 +109,7 @@ public final class QueryGenerator {
   }
 
   /** There are 10^14 sets of customers, so not even a partition's share of the result repeats. */
-  private Query generateAdHocQuery(Table table) {
+  public Query generateAdHocQuery(Table table) {
     List<Integer> customers =
         Stream.generate(() -> random.nextInt(Freight.CUSTOMER_COUNT))
             .distinct()

@@ -10,6 +10,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
 /** Turns a {@link Query} into SQL, and its result set into an {@link Answer}. */
@@ -20,14 +22,58 @@ public final class QuerySql {
   private QuerySql() {}
 
   public static String formatQuery(String database, Query query) {
-    String from = " FROM " + database + "." + query.table();
+    return formatSelect(database, "", "", query, QuerySql::formatLiteral);
+  }
+
+  /**
+   * Returns SQL that misses the plan cache through an alias, and the result cache through a
+   * predicate that is true for every row. {@code queryId} must be positive and never repeat.
+   */
+  public static String formatUniqueQuery(String database, Query query, long queryId) {
+    return formatSelect(
+        database,
+        " AS t" + queryId,
+        "weight_grams > -" + queryId + " AND ",
+        query,
+        QuerySql::formatLiteral);
+  }
+
+  /** Returns SQL with parameter markers, and appends their values to {@code parameters}. */
+  public static String formatPreparedQuery(String database, Query query, List<Object> parameters) {
+    return formatSelect(
+        database,
+        "",
+        "",
+        query,
+        value -> {
+          parameters.add(value);
+          return "?";
+        });
+  }
+
+  /** Returns SQL for all rows. Digests are linear, so its answer is that of the audit query. */
+  public static String formatExport(String database, Table table) {
+    return "SELECT event_date, 1, parcel_count, weight_grams, audit_code, shipment_id, hub_id, customer_id, status FROM %s.%s"
+        .formatted(database, table.name());
+  }
+
+  private static String formatSelect(
+      String database,
+      String aliasClause,
+      String filterPrefix,
+      Query query,
+      Function<Object, String> valueFormat) {
+    String from = " FROM " + database + "." + query.table() + aliasClause;
+    String where = " WHERE " + filterPrefix;
     if (query.shape() == QueryShape.LOOK_UP) {
       return "SELECT hub_id, customer_id, parcel_count, weight_grams, audit_code, status"
           + from
-          + " WHERE event_date = '"
-          + Freight.formatDate(query.minAge())
-          + "' AND shipment_id = "
-          + Freight.getShipmentId(query.minAge(), query.filterValues().getFirst());
+          + where
+          + "event_date = "
+          + valueFormat.apply(Freight.formatDate(query.minAge()))
+          + " AND shipment_id = "
+          + valueFormat.apply(
+              Freight.getShipmentId(query.minAge(), query.filterValues().getFirst()));
     }
     String key = getColumn(query.shape().getGrouping());
     StringBuilder sql =
@@ -35,12 +81,13 @@ public final class QuerySql {
     if (query.shape().getGrouping() == Dimension.REGION) {
       sql.append(" JOIN ").append(database).append(".hubs ON hub_id = id");
     }
-    sql.append(" WHERE event_date BETWEEN '").append(Freight.formatDate(query.maxAge()));
-    sql.append("' AND '").append(Freight.formatDate(query.minAge())).append('\'');
+    sql.append(where).append("event_date BETWEEN ");
+    sql.append(valueFormat.apply(Freight.formatDate(query.maxAge()))).append(" AND ");
+    sql.append(valueFormat.apply(Freight.formatDate(query.minAge())));
     if (query.shape().getFilter() != Dimension.CONSTANT) {
       sql.append(" AND ")
           .append(getColumn(query.shape().getFilter()))
-          .append(formatComparison(query.filterValues()));
+          .append(formatComparison(query.filterValues(), valueFormat));
     }
     sql.append(" GROUP BY ").append(key);
     if (query.shape() == QueryShape.TOP_CUSTOMERS_OF_HUB) {
@@ -53,9 +100,16 @@ public final class QuerySql {
   }
 
   public static Answer readAnswer(QueryShape shape, ResultSet result) throws SQLException {
+    return readAnswer(shape, result, _ -> {});
+  }
+
+  /** Passes the index of each row to {@code rowListener}, which may block. */
+  public static Answer readAnswer(QueryShape shape, ResultSet result, IntConsumer rowListener)
+      throws SQLException {
     Digest digest = Digest.EMPTY;
     List<RankedGroup> ranking = new ArrayList<>();
-    while (result.next()) {
+    for (int rowIndex = 0; result.next(); rowIndex++) {
+      rowListener.accept(rowIndex);
       int key =
           switch (shape.getGrouping()) {
             case AGE -> Freight.parseAge(result.getString(1));
@@ -79,10 +133,15 @@ public final class QuerySql {
     return new Answer(digest, List.copyOf(ranking));
   }
 
-  private static String formatComparison(List<Integer> values) {
+  private static String formatLiteral(Object value) {
+    return value instanceof String ? "'" + value + "'" : value.toString();
+  }
+
+  private static String formatComparison(
+      List<Integer> values, Function<Object, String> valueFormat) {
     return values.size() == 1
-        ? " = " + values.getFirst()
-        : values.stream().map(String::valueOf).collect(Collectors.joining(", ", " IN (", ")"));
+        ? " = " + valueFormat.apply(values.getFirst())
+        : values.stream().map(valueFormat).collect(Collectors.joining(", ", " IN (", ")"));
   }
 
   private static String getColumn(Dimension dimension) {

@@ -58,10 +58,19 @@ public record CoordinatorClient(
   }
 
   public Connection openConnection() throws SQLException {
+    return openConnection("");
+  }
+
+  /** {@code urlOptions} are further Connector/J properties, each as {@code &name=value}. */
+  public Connection openConnection(String urlOptions) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:%s://%s/?connectTimeout=%d&socketTimeout=%d&enableEscapeProcessing=false"
+        "jdbc:%s://%s/?connectTimeout=%d&socketTimeout=%d&enableEscapeProcessing=false%s"
             .formatted(
-                JDBC_SCHEME, mysqlAddress, CONNECT_TIMEOUT.toMillis(), REQUEST_TIMEOUT.toMillis()),
+                JDBC_SCHEME,
+                mysqlAddress,
+                CONNECT_TIMEOUT.toMillis(),
+                REQUEST_TIMEOUT.toMillis(),
+                urlOptions),
         user,
         password);
   }

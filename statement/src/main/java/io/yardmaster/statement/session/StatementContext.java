@@ -1,6 +1,5 @@
 package io.yardmaster.statement.session;
 
-import io.yardmaster.consensus.ConsensusSettings;
 import static io.yardmaster.sql.Syntax.decodeName;
 import static io.yardmaster.statement.support.Errors.createError;
 
@@ -9,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
