@@ -66,8 +66,7 @@ final class CachingStageRunner {
   }
 
   Operator openStage() {
-    if (!isLikelySmall()
-        && !cache.recordOccurrence(exact.getKey(partitions.size() / 2).fingerprint())) {
+    if (!isLikelySmall() && !recordOccurrence(exact)) {
       return scanPartitions(partitions);
     }
     LiftedAggregate lifted = LiftedAggregate.tryLift(template.getRoot());
@@ -88,6 +87,13 @@ final class CachingStageRunner {
     cache.recordRequests(0, selected.size());
     return resources.createReader(
         resources.startStage(template.createScanStage(selected)), template.getTypes());
+  }
+
+  /**
+   * Returns whether the fragment of the middle partition, which lacks range predicates, is known.
+   */
+  private boolean recordOccurrence(CacheRequest request) {
+    return cache.recordOccurrence(request.getKey(partitions.size() / 2).fingerprint());
   }
 
   private boolean isLikelySmall() {
@@ -115,11 +121,13 @@ final class CachingStageRunner {
 
   private Operator readLiftedEntries(LiftedAggregate lifted) {
     CacheRequest request = new CacheRequest(cache, template.withRoot(lifted.plan()), resources);
+    // A query that never repeats would pay for all values of its filter, and serve no other.
+    boolean recurs = recordOccurrence(request);
     try (request) {
       computeExactEntries(
           index ->
               request.tryFind(index)
-                  || (isLiftingWorthwhile(request, index) && request.tryClaim(index)),
+                  || (recurs && isLiftingWorthwhile(request, index) && request.tryClaim(index)),
           () -> scanLifted(request));
     }
     Operator rows = request.awaitRows(missingIndexes);

@@ -122,7 +122,7 @@ final class ResultCache {
 
   /** Remembers a stage, and returns whether it was already known. */
   boolean recordOccurrence(HashCode fingerprint) {
-    return !seenFingerprints.add(fingerprint);
+    return seenFingerprints.contains(fingerprint) || !seenFingerprints.add(fingerprint);
   }
 
   /** Returns how many queries have missed this version of the key, including this one. */

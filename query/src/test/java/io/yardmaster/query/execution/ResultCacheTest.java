@@ -160,12 +160,12 @@ class ResultCacheTest {
   }
 
   @Test
-  void servesEveryValueOfAnEqualityFilterFromOneScan() {
+  void servesEveryValueOfARecurringEqualityFilterFromOneScan() {
     LongFunction<LogicalPlan> panel =
         hub -> sumWeights(scanTable(events, compareColumn(HUB, "equal", hub)), DAY);
 
     assertThat(LongStream.of(1, 2, 3, 99).mapToObj(panel).map(this::runAndCountScannedTablets))
-        .containsExactly(8 * BUCKET_COUNT, 0, 0, 0);
+        .containsExactly(8 * BUCKET_COUNT, 8 * BUCKET_COUNT, 0, 0);
   }
 
   @Test
