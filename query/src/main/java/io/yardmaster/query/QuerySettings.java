@@ -67,11 +67,23 @@ public final class QuerySettings {
           6,
           1,
           "The large queries that run at once on this coordinator.");
+  public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
+      Setting.ofDuration(
+          "query_small_max_queue_delay",
+          "2s",
+          "While a user's small query has waited longer than this for admission, that user's new small queries are refused at once.");
+
   public static final Setting<Duration> SMALL_QUEUE_TIMEOUT =
       Setting.ofDuration(
           "query_small_queue_timeout",
           "10s",
           "How long a small query waits for admission before it is refused.");
+  public static final Setting<Duration> LARGE_MAX_QUEUE_DELAY =
+      Setting.ofDuration(
+          "query_large_max_queue_delay",
+          "30s",
+          "While a user's large query has waited longer than this for admission, that user's new large queries are refused at once.");
+
   public static final Setting<Duration> LARGE_QUEUE_TIMEOUT =
       Setting.ofDuration(
           "query_large_queue_timeout",
@@ -97,7 +109,9 @@ public final class QuerySettings {
           LARGE_ROW_COUNT,
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,
+          SMALL_MAX_QUEUE_DELAY,
           SMALL_QUEUE_TIMEOUT,
+          LARGE_MAX_QUEUE_DELAY,
           LARGE_QUEUE_TIMEOUT,
           MAX_QUEUE_LENGTH);
 

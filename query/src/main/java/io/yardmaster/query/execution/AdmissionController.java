@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class AdmissionController {
+  /** Scanning this many rows takes a node about 5 ms. */
+  private static final long MAX_ROW_COUNT_WITHOUT_SLOT = 100_000;
+
   private final AdmissionQueue smallQueries;
   private final AdmissionQueue largeQueries;
   private final int largeTabletCount;
@@ -27,16 +30,20 @@ final class AdmissionController {
     smallQueries =
         new AdmissionQueue(
             "small",
-            settings.get(QuerySettings.SMALL_CONCURRENCY),
-            maxQueueLength,
-            settings.get(QuerySettings.SMALL_QUEUE_TIMEOUT),
+            new AdmissionQueue.Limits(
+                settings.get(QuerySettings.SMALL_CONCURRENCY),
+                maxQueueLength,
+                settings.get(QuerySettings.SMALL_MAX_QUEUE_DELAY),
+                settings.get(QuerySettings.SMALL_QUEUE_TIMEOUT)),
             eventLoop);
     largeQueries =
         new AdmissionQueue(
             "large",
-            settings.get(QuerySettings.LARGE_CONCURRENCY),
-            maxQueueLength,
-            settings.get(QuerySettings.LARGE_QUEUE_TIMEOUT),
+            new AdmissionQueue.Limits(
+                settings.get(QuerySettings.LARGE_CONCURRENCY),
+                maxQueueLength,
+                settings.get(QuerySettings.LARGE_MAX_QUEUE_DELAY),
+                settings.get(QuerySettings.LARGE_QUEUE_TIMEOUT)),
             eventLoop);
     largeTabletCount = settings.get(QuerySettings.LARGE_TABLET_COUNT);
     largeRowCount = settings.get(QuerySettings.LARGE_ROW_COUNT);
@@ -48,11 +55,15 @@ final class AdmissionController {
   @Nullable AdmissionQueue selectQueue(PhysicalPlan plan) {
     List<PartitionScan> partitions = plan.listPartitionScans();
     int tabletCount = PartitionScan.countTablets(partitions);
-    boolean hasManyRows = PartitionScan.estimateRowCount(partitions) > largeRowCount;
-    if (tabletCount <= 1 && (!hasManyRows || hasEquality(partitions.getFirst()))) {
+    long rowCount = PartitionScan.estimateRowCount(partitions);
+    if (tabletCount <= 1 && rowCount <= MAX_ROW_COUNT_WITHOUT_SLOT) {
       return null;
     }
-    return tabletCount > largeTabletCount || hasManyRows ? largeQueries : smallQueries;
+    if (tabletCount == 1 && hasEquality(partitions.getFirst())) {
+      // Only an equality on the distribution key selects one of several buckets.
+      return partitions.getFirst().partition().layout().getBucketCount() > 1 ? null : smallQueries;
+    }
+    return tabletCount > largeTabletCount || rowCount > largeRowCount ? largeQueries : smallQueries;
   }
 
   private static boolean hasEquality(PartitionScan scan) {

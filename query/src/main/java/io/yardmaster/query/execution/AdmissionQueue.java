@@ -11,24 +11,30 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how many queries of one class run at once. A free slot goes to the waiting user with the
- * fewest running queries, so one user's backlog delays the others by at most one query.
- * Thread-safe.
+ * fewest running queries, so one user's backlog delays the others by at most one query. Refusals
+ * also go to the user with the backlog. Thread-safe.
  */
 final class AdmissionQueue {
+  /**
+   * The bounds of one class of queries.
+   *
+   * @param maxQueueDelay a user's new queries are refused while an earlier one has waited longer
+   */
+  record Limits(
+      int concurrency, int maxQueueLength, Duration maxQueueDelay, Duration queueTimeout) {}
+
   private final String name;
-  private final int concurrency;
-  private final int maxQueueLength;
-  private final Duration queueTimeout;
+  private final Limits limits;
   private final EventLoop eventLoop;
-  private final Map<String, Queue<Ticket>> waitingByUser = new LinkedHashMap<>();
+  private final Map<String, Deque<Ticket>> waitingByUser = new LinkedHashMap<>();
   private final Multiset<String> runningUsers = HashMultiset.create();
   private int waitingCount;
 
@@ -36,6 +42,7 @@ final class AdmissionQueue {
   final class Ticket {
     private final String user;
     private final CompletableFuture<Ticket> admission = new CompletableFuture<>();
+    private final long arrivalNanos = eventLoop.nanoTime();
     private EventLoop.Cancellable expiry = () -> {};
     private boolean running;
 
@@ -57,32 +64,26 @@ final class AdmissionQueue {
     }
   }
 
-  AdmissionQueue(
-      String name,
-      int concurrency,
-      int maxQueueLength,
-      Duration queueTimeout,
-      EventLoop eventLoop) {
+  AdmissionQueue(String name, Limits limits, EventLoop eventLoop) {
     this.name = name;
-    this.concurrency = concurrency;
-    this.maxQueueLength = maxQueueLength;
-    this.queueTimeout = queueTimeout;
+    this.limits = limits;
     this.eventLoop = eventLoop;
   }
 
   /** Returns a ticket that the caller must release, or throws {@code OVERLOADED}. */
   synchronized Ticket requestTicket(String user) {
     Ticket ticket = new Ticket(user);
-    if (runningUsers.size() < concurrency) {
+    if (runningUsers.size() < limits.concurrency()) {
       markRunning(ticket);
       ticket.admission.complete(ticket);
-    } else if (waitingCount >= maxQueueLength) {
-      throw createRefusal(
-          "query_max_queue_length=%d queries are waiting".formatted(maxQueueLength));
     } else {
+      checkQueueDelay(ticket);
+      if (waitingCount >= limits.maxQueueLength()) {
+        evictTicketFor(user);
+      }
       waitingByUser.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(ticket);
       waitingCount++;
-      ticket.expiry = eventLoop.schedule(queueTimeout, () -> expireTicket(ticket));
+      ticket.expiry = eventLoop.schedule(limits.queueTimeout(), () -> expireTicket(ticket));
     }
     return ticket;
   }
@@ -95,11 +96,41 @@ final class AdmissionQueue {
     return waitingCount;
   }
 
+  private void checkQueueDelay(Ticket ticket) {
+    Deque<Ticket> backlog = waitingByUser.get(ticket.user);
+    if (backlog != null
+        && ticket.arrivalNanos - backlog.getFirst().arrivalNanos
+            > limits.maxQueueDelay().toNanos()) {
+      throw createRefusal(
+          "a query of user=%s has waited longer than query_%s_max_queue_delay=%dms"
+              .formatted(ticket.user, name, limits.maxQueueDelay().toMillis()));
+    }
+  }
+
+  /**
+   * Refuses the newest query of the longest backlog, which may be the one that has just arrived.
+   */
+  private void evictTicketFor(String user) {
+    YardmasterException refusal =
+        createRefusal(
+            "query_max_queue_length=%d queries are waiting".formatted(limits.maxQueueLength()));
+    Deque<Ticket> ownBacklog = waitingByUser.get(user);
+    int ownLength = ownBacklog == null ? 1 : ownBacklog.size() + 1;
+    Ticket evicted =
+        waitingByUser.values().stream()
+            .max(Comparator.comparingInt(Deque::size))
+            .filter(backlog -> backlog.size() > ownLength)
+            .orElseThrow(() -> refusal)
+            .getLast();
+    removeWaiting(evicted);
+    evicted.admission.completeExceptionally(refusal);
+  }
+
   private void expireTicket(Ticket ticket) {
     ticket.admission.completeExceptionally(
         createRefusal(
             "no slot became free within query_%s_queue_timeout=%dms"
-                .formatted(name, queueTimeout.toMillis())));
+                .formatted(name, limits.queueTimeout().toMillis())));
   }
 
   /** Returns the ticket that takes over the slot, if any. */
@@ -116,7 +147,7 @@ final class AdmissionQueue {
     String user =
         Collections.min(waitingByUser.keySet(), Comparator.comparingInt(runningUsers::count));
     // The user moves to the end, so that users with equal counts take turns.
-    Queue<Ticket> waiting = requireNonNull(waitingByUser.remove(user));
+    Deque<Ticket> waiting = requireNonNull(waitingByUser.remove(user));
     waitingByUser.put(user, waiting);
     Ticket successor = waiting.element();
     removeWaiting(successor);
@@ -130,7 +161,7 @@ final class AdmissionQueue {
   }
 
   private void removeWaiting(Ticket ticket) {
-    Queue<Ticket> waiting = waitingByUser.get(ticket.user);
+    Deque<Ticket> waiting = waitingByUser.get(ticket.user);
     if (waiting != null && waiting.remove(ticket)) {
       ticket.expiry.cancel();
       waitingCount--;
@@ -144,6 +175,6 @@ final class AdmissionQueue {
     return new YardmasterException(
         ErrorCode.OVERLOADED,
         "Too many %s queries: query_%s_concurrency=%d are running and %s; retry later"
-            .formatted(name, name, concurrency, reason));
+            .formatted(name, name, limits.concurrency(), reason));
   }
 }
