@@ -18,6 +18,7 @@ final class AttemptResources {
   private final MemoryPool memory;
   private final LocalOperatorFactory operatorFactory;
   private final List<MemoryReservation> reservations = new ArrayList<>();
+  private long streamingBytes;
 
   AttemptResources(ExecutionServices services, QueryContext query) {
     this.services = services;
@@ -52,7 +53,20 @@ final class AttemptResources {
     return reservations.getLast();
   }
 
+  /**
+   * Declares that the memory stays reserved while the client reads, or throws {@code OVERLOADED}.
+   */
+  void beginStreaming() {
+    long byteCount = memory.getReservedBytes();
+    services.memory().beginStreaming(query.user(), byteCount);
+    streamingBytes = byteCount;
+  }
+
   void releaseMemory() {
     reservations.forEach(MemoryReservation::release);
+    if (streamingBytes > 0) {
+      services.memory().endStreaming(query.user(), streamingBytes);
+      streamingBytes = 0;
+    }
   }
 }

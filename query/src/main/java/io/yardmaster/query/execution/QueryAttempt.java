@@ -50,6 +50,8 @@ final class QueryAttempt implements AutoCloseable {
       bufferedBatches.add(batch);
       byteCount += batch.getRetainedBytes() + batch.getRowCount();
       if (byteCount > services.resultBufferBytes()) {
+        resources.createReservation().resize(byteCount);
+        resources.beginStreaming();
         break;
       }
     }

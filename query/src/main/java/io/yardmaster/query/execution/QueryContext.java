@@ -9,4 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultCache null if the query does not use the cache
  */
 record QueryContext(
-    DispatchContext dispatch, QueryControl control, @Nullable ResultCache resultCache) {}
+    String user,
+    DispatchContext dispatch,
+    QueryControl control,
+    @Nullable ResultCache resultCache) {}

@@ -121,7 +121,10 @@ final class RunningQuery implements QueryResult {
     }
     ResultCache cache = options.resultCacheEnabled() ? services.resultCache() : null;
     attempt =
-        new QueryAttempt(services, physicalPlan, new QueryContext(dispatchContext, control, cache));
+        new QueryAttempt(
+            services,
+            physicalPlan,
+            new QueryContext(options.user(), dispatchContext, control, cache));
     return attempt;
   }
 
@@ -172,7 +175,10 @@ final class RunningQuery implements QueryResult {
     ErrorCode code =
         switch (failure.getStatus()) {
           case EVALUATION_ERROR -> ErrorCode.EVALUATION_ERROR;
-          case MEMORY_LIMIT -> ErrorCode.MEMORY_LIMIT;
+          case MEMORY_LIMIT ->
+              QueryMemory.isCausedByOtherQueries(failure)
+                  ? ErrorCode.OVERLOADED
+                  : ErrorCode.MEMORY_LIMIT;
           case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
           default -> ErrorCode.INTERNAL_ERROR;
         };

@@ -41,7 +41,9 @@ final class StageReader implements Operator {
       for (ColumnBatch batch : fetched) {
         byteCount += batch.getSerializedSize();
       }
-      memory.resize(byteCount + output.estimateIncomingBytes());
+      // The first fetch returns only the fastest streams' pages, and later ones a page of each.
+      long incomingBytes = output.estimateIncomingBytes();
+      memory.resize(Math.max(byteCount, incomingBytes) + incomingBytes);
       batches = fetched.iterator();
     }
     return batches.hasNext() ? BatchCodec.decode(batches.next(), types) : null;
