@@ -33,6 +33,7 @@ import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.SessionStatements;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
+import io.yardmaster.statement.support.MemoryBudget;
 import io.yardmaster.statement.write.InsertStatements;
 import io.yardmaster.statement.write.UpdateStatements;
 import java.util.List;
@@ -48,7 +49,12 @@ final class StatementDispatcher {
   private final LoadService loads;
   private final SessionStatements sessionStatements;
   private final ReadStatements readStatements;
-  private final TreeMemory treeMemory = new TreeMemory(Runtime.getRuntime().maxMemory() / 4);
+  private final MemoryBudget treeBudget =
+      new MemoryBudget("parse trees", Runtime.getRuntime().maxMemory() / 4);
+  private final TreeMemory treeMemory = new TreeMemory(treeBudget);
+
+  /** A query drops its trees once it is planned; other statements keep them while they run. */
+  private final TreeMemory retainedTreeMemory = new TreeMemory(treeBudget.createLongTermShare());
 
   StatementDispatcher(
       SqlTextParser parser,
@@ -75,7 +81,7 @@ final class StatementDispatcher {
           treeMemory.runReserved(context.getText(), () -> queries.planStatement(context));
       return queries.sendResult(context, plan, sink);
     }
-    return treeMemory.runReserved(context.getText(), () -> parseAndExecute(context, sink));
+    return retainedTreeMemory.runReserved(context.getText(), () -> parseAndExecute(context, sink));
   }
 
   private StatementResult parseAndExecute(StatementContext context, ResultSink sink) {

@@ -16,12 +16,10 @@ final class TreeMemory {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private final long capacityBytes;
   private final MemoryBudget budget;
 
-  TreeMemory(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
-    this.budget = new MemoryBudget("parse trees", capacityBytes);
+  TreeMemory(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   /**
@@ -35,7 +33,7 @@ final class TreeMemory {
     SqlLimits.checkLimit(
         "for this coordinator's heap, the token count",
         tokenCount,
-        capacityBytes / BYTES_PER_TOKEN);
+        budget.getCapacityBytes() / BYTES_PER_TOKEN);
     long byteCount = (long) tokenCount * BYTES_PER_TOKEN;
     budget.reserveBytes(byteCount, TIMEOUT);
     try {

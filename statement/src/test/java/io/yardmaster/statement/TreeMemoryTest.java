@@ -7,12 +7,13 @@ import io.yardmaster.sql.InsertRows;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.StandaloneStatementContext;
+import io.yardmaster.statement.support.MemoryBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TreeMemoryTest {
-  private final TreeMemory memory = new TreeMemory(1 << 20);
+  private final TreeMemory memory = new TreeMemory(new MemoryBudget("parse trees", 1 << 20));
 
   @ParameterizedTest
   @ValueSource(

@@ -12,6 +12,25 @@ class MemoryBudgetTest {
   private final MemoryBudget budget = new MemoryBudget("packets", 10);
 
   @Test
+  void keepsAQuarterFreeOfLongTermReservations() {
+    MemoryBudget total = new MemoryBudget("parse trees", 100);
+    MemoryBudget share = total.createLongTermShare();
+
+    share.reserveBytes(1_000, Duration.ZERO);
+    total.reserveBytes(25, Duration.ZERO);
+
+    assertThatThrownBy(() -> total.reserveBytes(1, Duration.ZERO))
+        .hasMessageContaining("capacityBytes=100");
+    assertThatThrownBy(() -> share.reserveBytes(1, Duration.ZERO))
+        .hasMessageContaining("capacityBytes=75");
+    share.releaseBytes(1_000);
+    total.reserveBytes(1, Duration.ZERO);
+    assertThatThrownBy(() -> share.reserveBytes(75, Duration.ZERO))
+        .hasMessageContaining("capacityBytes=100");
+    share.reserveBytes(74, Duration.ZERO);
+  }
+
+  @Test
   void refusesARequestThatDoesNotFitByItsTimeout() {
     budget.reserveBytes(6, Duration.ZERO);
 
