@@ -25,6 +25,8 @@ final class MemberCommands {
   /** From this many nodes on, their footprint matters more than the peak speed of each. */
   private static final int DENSE_NODE_COUNT = 16;
 
+  private static final int MIN_COORDINATOR_CORE_COUNT = 4;
+
   private static final List<String> DENSE_NODE_OPTIONS =
       List.of(
           "-Xms64m",
@@ -42,15 +44,17 @@ final class MemberCommands {
   MemberCommands(Path clusterDirectory, ClusterSpec spec) throws IOException {
     classPaths = ClassPaths.createSnapshot(clusterDirectory.resolve("lib"));
     coordinatorOptions.addAll(COORDINATOR_OPTIONS);
-    coordinatorOptions.addAll(spec.coordinators().jvmOptions());
+
     nodeOptions.addAll(NODE_OPTIONS);
     if (spec.nodes().count() >= DENSE_NODE_COUNT) {
+      coordinatorOptions.add("-XX:ActiveProcessorCount=" + computeCoordinatorCoreCount(spec));
       nodeOptions.addAll(DENSE_NODE_OPTIONS);
       if (classPaths.snapshotDirectory().isPresent()) {
         nodeOptions.add(
             "-XX:SharedArchiveFile=" + createClassArchive(classPaths.snapshotDirectory().get()));
       }
     }
+    coordinatorOptions.addAll(spec.coordinators().jvmOptions());
     nodeOptions.addAll(spec.nodes().jvmOptions());
   }
 
@@ -66,6 +70,16 @@ final class MemberCommands {
         };
     builder.command().addAll(List.of("--config", member.configFile().toString()));
     return builder;
+  }
+
+  /**
+   * The coordinators of a dense cluster share half of the machine. Thread pools sized for all of it
+   * would wake an idle thread for nearly every message (journal/look-up-path.md).
+   */
+  private static int computeCoordinatorCoreCount(ClusterSpec spec) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int share = coreCount / 2 / (spec.coordinators().count() + spec.observerCount());
+    return Math.min(coreCount, Math.max(MIN_COORDINATOR_CORE_COUNT, share));
   }
 
   private ProcessBuilder buildCoordinatorCommand(Member member) throws IOException {
