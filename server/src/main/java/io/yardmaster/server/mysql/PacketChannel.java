@@ -88,8 +88,13 @@ final class PacketChannel implements AutoCloseable {
       channel.close();
       throw new ConnectionClosedException("the client does not read");
     }
+    // A full buffer is followed by another, which should not have to grow by copying.
+    int capacity =
+        output.writerIndex() < FLUSH_THRESHOLD_BYTES
+            ? INITIAL_BUFFER_BYTES
+            : FLUSH_THRESHOLD_BYTES + INITIAL_BUFFER_BYTES;
     lastWrite = channel.writeAndFlush(output);
-    output = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    output = Unpooled.buffer(capacity);
   }
 
   @Override

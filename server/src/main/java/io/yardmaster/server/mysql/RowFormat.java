@@ -63,8 +63,16 @@ enum RowFormat {
       WireFormat.writeLength(output, length);
       output.writeBytes(column.getStringBytes(), column.getStringOffset(row), length);
     } else {
-      WireFormat.writeLengthEncoded(output, requireNonNull(column.getText(row)));
+      WireFormat.writeLengthEncoded(output, formatValue(column, row));
     }
+  }
+
+  /** Integers are most values of a large result, and need no boxing. */
+  private static String formatValue(Vector column, int row) {
+    return switch (column.getType().getKind()) {
+      case TINYINT, SMALLINT, INT, BIGINT -> Long.toString(column.getLong(row));
+      default -> requireNonNull(column.getText(row));
+    };
   }
 
   /** Removes the trailing zeros beyond the column's precision, and never any other digit. */
