@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class AdmissionController {
   /** Scanning this many rows takes a node about 5 ms. */
   private static final long MAX_ROW_COUNT_WITHOUT_SLOT = 100_000;
+
+  /** Returning a row costs far more than scanning it, so an export of more rows is large. */
+  private static final long MAX_SMALL_RESULT_ROW_COUNT = 100_000;
 
   private final AdmissionQueue smallQueries;
   private final AdmissionQueue largeQueries;
@@ -63,7 +67,23 @@ final class AdmissionController {
       // Only an equality on the distribution key selects one of several buckets.
       return partitions.getFirst().partition().layout().getBucketCount() > 1 ? null : smallQueries;
     }
-    return tabletCount > largeTabletCount || rowCount > largeRowCount ? largeQueries : smallQueries;
+    long maxSmallRowCount =
+        returnsAllScannedRows(plan)
+            ? Math.min(largeRowCount, MAX_SMALL_RESULT_ROW_COUNT)
+            : largeRowCount;
+    return tabletCount > largeTabletCount || rowCount > maxSmallRowCount
+        ? largeQueries
+        : smallQueries;
+  }
+
+  private static boolean returnsAllScannedRows(PhysicalPlan plan) {
+    return switch (plan) {
+      case PhysicalPlan.Gather gather -> returnsAllScannedRows(gather.input());
+      case PhysicalPlan.Operation(LogicalPlan.Project _, List<PhysicalPlan> inputs) ->
+          returnsAllScannedRows(inputs.getFirst());
+      case PhysicalPlan.TableScan scan -> scan.getConjuncts().isEmpty();
+      default -> false;
+    };
   }
 
   private static boolean hasEquality(PartitionScan scan) {
