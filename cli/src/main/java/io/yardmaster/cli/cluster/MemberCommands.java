@@ -47,7 +47,7 @@ final class MemberCommands {
 
     nodeOptions.addAll(NODE_OPTIONS);
     if (spec.nodes().count() >= DENSE_NODE_COUNT) {
-      coordinatorOptions.add("-XX:ActiveProcessorCount=" + computeCoordinatorCoreCount(spec));
+      coordinatorOptions.addAll(listDenseCoordinatorOptions(spec));
       nodeOptions.addAll(DENSE_NODE_OPTIONS);
       if (classPaths.snapshotDirectory().isPresent()) {
         nodeOptions.add(
@@ -76,10 +76,14 @@ final class MemberCommands {
    * The coordinators of a dense cluster share half of the machine. Thread pools sized for all of it
    * would wake an idle thread for nearly every message (journal/look-up-path.md).
    */
-  private static int computeCoordinatorCoreCount(ClusterSpec spec) {
+  private static List<String> listDenseCoordinatorOptions(ClusterSpec spec) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int share = coreCount / 2 / (spec.coordinators().count() + spec.observerCount());
-    return Math.min(coreCount, Math.max(MIN_COORDINATOR_CORE_COUNT, share));
+    return List.of(
+        "-XX:ActiveProcessorCount="
+            + Math.min(coreCount, Math.max(MIN_COORDINATOR_CORE_COUNT, share)),
+        // The default for so few cores would prolong the warm-up.
+        "-XX:CICompilerCount=" + Math.max(MIN_COORDINATOR_CORE_COUNT, coreCount / 4));
   }
 
   private ProcessBuilder buildCoordinatorCommand(Member member) throws IOException {
