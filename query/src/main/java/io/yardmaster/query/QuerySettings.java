@@ -46,7 +46,7 @@ public final class QuerySettings {
   public static final Setting<Integer> LARGE_TABLET_COUNT =
       Setting.ofInt(
           "query_large_tablet_count",
-          512,
+          1_024,
           1,
           "A query that scans more tablets is admitted as a large query.");
   public static final Setting<Integer> LARGE_ROW_COUNT =

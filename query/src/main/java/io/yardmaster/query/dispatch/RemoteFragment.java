@@ -138,7 +138,7 @@ final class RemoteFragment {
     return running && awaitingReply;
   }
 
-  /** The master's word is confirmed by a call, since it may be the master that is cut off. */
+  /** A probe confirms the master's node status, since the master itself may be partitioned. */
   void failIfNodeIsDead() {
     if (!running
         || probing
@@ -200,7 +200,7 @@ final class RemoteFragment {
     if (!(Throwables.getRootCause(failure) instanceof RpcException cause)) {
       throw YardmasterException.from(failure);
     }
-    String reason = cause.getReason() + ", " + cause.getMessage();
+    String reason = String.valueOf(cause.getMessage());
     if (cause.getReason() == RpcException.Reason.REQUEST_TOO_LARGE) {
       fail(ErrorCode.LIMIT_EXCEEDED, reason);
     } else if (services.eventLoop().nanoTime() - group.getContext().deadlineNanos() >= 0) {

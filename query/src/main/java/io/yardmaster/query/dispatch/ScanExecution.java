@@ -150,13 +150,13 @@ final class ScanExecution {
         if (replacements.isEmpty()) {
           retry();
         }
-      } else if (failure.getCode() != ErrorCode.MEMORY_LIMIT || !surviveMemoryLimit()) {
+      } else if (failure.getCode() != ErrorCode.MEMORY_LIMIT || !tryRecoverFromMemoryLimit()) {
         group.fail(failure);
       }
     }
 
     /** Other queries may have filled the node's memory, which justifies one try on other nodes. */
-    private boolean surviveMemoryLimit() {
+    private boolean tryRecoverFromMemoryLimit() {
       if (parent == null) {
         return !replacements.isEmpty() || tryOtherNodes(services.retryCounter());
       }

@@ -1,5 +1,6 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.EventLoop;
@@ -21,8 +22,7 @@ final class AdmissionController {
   /** Scanning this many rows takes a node about 5 ms. */
   private static final long MAX_ROW_COUNT_WITHOUT_SLOT = 100_000;
 
-  /** Returning a row costs far more than scanning it, so an export of more rows is large. */
-  private static final long MAX_SMALL_RESULT_ROW_COUNT = 100_000;
+  private static final long MIN_EXPORT_ROW_COUNT = 100_000;
 
   private final AdmissionQueue smallQueries;
   private final AdmissionQueue largeQueries;
@@ -60,30 +60,37 @@ final class AdmissionController {
     List<PartitionScan> partitions = plan.listPartitionScans();
     int tabletCount = PartitionScan.countTablets(partitions);
     long rowCount = PartitionScan.estimateRowCount(partitions);
-    if (tabletCount <= 1 && rowCount <= MAX_ROW_COUNT_WITHOUT_SLOT) {
-      return null;
+    boolean isSmallScan = tabletCount <= 1 && rowCount <= MAX_ROW_COUNT_WITHOUT_SLOT;
+    if (isSmallScan || (tabletCount == 1 && hasEquality(partitions.getFirst()))) {
+      boolean readsFewRows = isSmallScan || partitions.getFirst().hasPrunedBuckets();
+      return readsFewRows && !hasJoin(plan) ? null : smallQueries;
     }
-    if (tabletCount == 1 && hasEquality(partitions.getFirst())) {
-      // Only an equality on the distribution key selects one of several buckets.
-      return partitions.getFirst().partition().layout().getBucketCount() > 1 ? null : smallQueries;
-    }
-    long maxSmallRowCount =
-        returnsAllScannedRows(plan)
-            ? Math.min(largeRowCount, MAX_SMALL_RESULT_ROW_COUNT)
-            : largeRowCount;
-    return tabletCount > largeTabletCount || rowCount > maxSmallRowCount
+
+    return tabletCount > largeTabletCount || rowCount > largeRowCount || isExport(plan)
         ? largeQueries
         : smallQueries;
   }
 
-  private static boolean returnsAllScannedRows(PhysicalPlan plan) {
+  /**
+   * Returns whether {@code plan} is certain to return many rows, which costs far more than scanning
+   * them.
+   */
+  static boolean isExport(PhysicalPlan plan) {
     return switch (plan) {
-      case PhysicalPlan.Gather gather -> returnsAllScannedRows(gather.input());
+      case PhysicalPlan.Gather gather -> isExport(gather.input());
       case PhysicalPlan.Operation(LogicalPlan.Project _, List<PhysicalPlan> inputs) ->
-          returnsAllScannedRows(inputs.getFirst());
-      case PhysicalPlan.TableScan scan -> scan.getConjuncts().isEmpty();
+          isExport(inputs.getFirst());
+      case PhysicalPlan.TableScan scan ->
+          PartitionScan.estimateRowCount(scan.partitions()) >= MIN_EXPORT_ROW_COUNT
+              && scan.getConjuncts().isEmpty();
       default -> false;
     };
+  }
+
+  /** A join can multiply few rows into any number. */
+  private static boolean hasJoin(PhysicalPlan plan) {
+    return plan instanceof PhysicalPlan.Operation(LogicalPlan.Join _, _)
+        || Iterables.any(plan.getInputs(), AdmissionController::hasJoin);
   }
 
   private static boolean hasEquality(PartitionScan scan) {

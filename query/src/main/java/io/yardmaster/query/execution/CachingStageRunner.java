@@ -104,17 +104,18 @@ final class CachingStageRunner {
   }
 
   /**
-   * Offers each miss to {@code otherTaker} first, and runs {@code otherScan} beside its own scan.
+   * Skips each miss that {@code tryLiftedEntry} accepts, and runs {@code liftedScan} during its own
+   * scan.
    */
-  private void computeExactEntries(IntPredicate otherTaker, Runnable otherScan) {
+  private void computeExactEntries(IntPredicate tryLiftedEntry, Runnable liftedScan) {
     try (exact) {
       for (int index = 0; index < partitions.size(); index++) {
-        if (!exact.tryFind(index) && !otherTaker.test(index) && !exact.tryClaim(index)) {
+        if (!exact.tryFind(index) && !tryLiftedEntry.test(index) && !exact.tryClaim(index)) {
           missingIndexes.add(index);
         }
       }
       exact.startScan();
-      otherScan.run();
+      liftedScan.run();
       exact.finishScan();
     }
   }

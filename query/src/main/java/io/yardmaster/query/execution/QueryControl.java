@@ -62,7 +62,7 @@ final class QueryControl {
       waitingThread = thread;
       var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
       // A timed park of a virtual thread would wake the JDK's timer thread.
-      EventLoop.Cancellable alarm =
+      EventLoop.Cancellable deadlineTimer =
           clock.schedule(
               Duration.ofNanos(deadlineNanos - clock.nanoTime()), () -> LockSupport.unpark(thread));
       try {
@@ -71,7 +71,7 @@ final class QueryControl {
           LockSupport.park(future);
         }
       } finally {
-        alarm.cancel();
+        deadlineTimer.cancel();
       }
       waitingThread = null;
       sliceStartNanos = clock.nanoTime();

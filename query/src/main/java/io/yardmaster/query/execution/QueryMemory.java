@@ -1,11 +1,11 @@
 package io.yardmaster.query.execution;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.MemoryPool;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * The memory that the queries of one coordinator share. Thread-safe.
@@ -20,7 +20,7 @@ final class QueryMemory {
   private final MemoryPool sharedPool;
   private final long maxQueryBytes;
   private final long maxStreamingBytes;
-  private final Map<String, Long> streamingBytesByUser = new HashMap<>();
+  private final ListMultimap<String, Long> resultSizesByUser = ArrayListMultimap.create();
   private long streamingBytes;
 
   QueryMemory(long totalBytes) {
@@ -43,25 +43,32 @@ final class QueryMemory {
     return sharedPool.getReservedBytes();
   }
 
+  /** Throws {@code OVERLOADED} unless another result like the largest of {@code user} would fit. */
+  synchronized void checkCanStream(String user) {
+    resultSizesByUser.get(user).stream()
+        .max(Long::compare)
+        .ifPresent(byteCount -> checkStreamingLimit(user, byteCount));
+  }
+
   /** Throws {@code OVERLOADED} if less would stay free than {@code user} already holds. */
   synchronized void beginStreaming(String user, long byteCount) {
-    long userBytes = streamingBytesByUser.getOrDefault(user, 0L);
+    checkStreamingLimit(user, byteCount);
+    resultSizesByUser.put(user, byteCount);
+    streamingBytes += byteCount;
+  }
+
+  synchronized void endStreaming(String user, long byteCount) {
+    resultSizesByUser.remove(user, byteCount);
+    streamingBytes -= byteCount;
+  }
+
+  private void checkStreamingLimit(String user, long byteCount) {
+    long userBytes = resultSizesByUser.get(user).stream().mapToLong(Long::longValue).sum();
     if (maxStreamingBytes - streamingBytes - byteCount < userBytes) {
       throw new YardmasterException(
           ErrorCode.OVERLOADED,
           "Too many large results are being read: they hold streamingBytes=%d of maxStreamingBytes=%d, userBytes=%d of them for user=%s; retry later"
               .formatted(streamingBytes, maxStreamingBytes, userBytes, user));
     }
-    addStreamingBytes(user, byteCount);
-  }
-
-  synchronized void endStreaming(String user, long byteCount) {
-    addStreamingBytes(user, -byteCount);
-  }
-
-  private void addStreamingBytes(String user, long byteCount) {
-    streamingBytes += byteCount;
-    streamingBytesByUser.merge(user, byteCount, Long::sum);
-    streamingBytesByUser.remove(user, 0L);
   }
 }

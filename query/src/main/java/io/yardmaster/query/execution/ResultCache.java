@@ -46,7 +46,10 @@ final class ResultCache {
   private final Counter missCounter;
   private final Counter sharedCounter;
 
-  /** The duty to compute one entry. Other queries wait until it is fulfilled or abandoned. */
+  /**
+   * The exclusive right to compute one entry. Other queries wait until it is fulfilled or
+   * abandoned.
+   */
   final class Claim {
     private final Key key;
     private final Entry pending;

@@ -119,6 +119,9 @@ final class RunningQuery implements QueryResult {
       ticket = queue.requestTicket(options.user());
       control.awaitResult(ticket.getAdmission());
     }
+    if (AdmissionController.isExport(physicalPlan)) {
+      services.memory().checkCanStream(options.user()); // Before any node works for it (S12).
+    }
     ResultCache cache = options.resultCacheEnabled() ? services.resultCache() : null;
     attempt =
         new QueryAttempt(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr predicate) {
   /** An operator tree, and the indexes at which it returns the lifted columns. */
-  private record Carrier(PhysicalPlan plan, LogicalPlan logical, List<Integer> columns) {}
+  private record WidenedPlan(PhysicalPlan plan, LogicalPlan logical, List<Integer> columns) {}
 
   /**
    * Returns null unless {@code root} is an aggregate with groups over filters, projections and a
@@ -40,7 +40,7 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
     if (equalities.isEmpty()) {
       return null;
     }
-    Carrier input = carryColumns(inputs.getFirst(), equalities);
+    WidenedPlan input = propagateColumns(inputs.getFirst(), equalities);
     List<Integer> groupColumns =
         ImmutableList.copyOf(Iterables.concat(input.columns(), aggregate.groupColumns()));
     LogicalPlan lifted =
@@ -67,10 +67,7 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
 
   /** An equality that prunes buckets or is part of a key prefix saves more than lifting would. */
   private static List<Expr.Call> listLiftableEqualities(TableScan scan) {
-    if (scan.partitions().stream()
-        .anyMatch(
-            partition ->
-                partition.buckets().size() < partition.partition().layout().getBucketCount())) {
+    if (scan.partitions().stream().anyMatch(PartitionScan::hasPrunedBuckets)) {
       return List.of();
     }
     Map<Integer, Expr.Call> equalitiesByTableColumn = new TreeMap<>();
@@ -92,7 +89,7 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
     return List.copyOf(equalitiesByTableColumn.values());
   }
 
-  private static Carrier carryColumns(PhysicalPlan node, List<Expr.Call> equalities) {
+  private static WidenedPlan propagateColumns(PhysicalPlan node, List<Expr.Call> equalities) {
     if (node instanceof TableScan scan) {
       List<PartitionScan> partitions = new ArrayList<>();
       for (PartitionScan partition : scan.partitions()) {
@@ -104,14 +101,14 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
           equalities.stream()
               .map(call -> ((ColumnReference) call.arguments().getFirst()).index())
               .toList();
-      return new Carrier(
+      return new WidenedPlan(
           new TableScan(scan.scan(), scan.table(), partitions), scan.scan(), columns);
     }
-    Carrier input = carryColumns(node.getInputs().getFirst(), equalities);
+    WidenedPlan input = propagateColumns(node.getInputs().getFirst(), equalities);
     LogicalPlan operator = ((Operation) node).operator();
     if (!(operator instanceof LogicalPlan.Project project)) {
       // A filter keeps the columns of its input.
-      return new Carrier(
+      return new WidenedPlan(
           new Operation(operator, List.of(input.plan())), input.logical(), input.columns());
     }
     List<Expr> outputs = new ArrayList<>(project.expressions());
@@ -121,6 +118,6 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
       outputs.add(new ColumnReference(column, input.logical().types().get(column)));
     }
     LogicalPlan widened = new LogicalPlan.Project(input.logical(), outputs);
-    return new Carrier(new Operation(widened, List.of(input.plan())), widened, columns);
+    return new WidenedPlan(new Operation(widened, List.of(input.plan())), widened, columns);
   }
 }

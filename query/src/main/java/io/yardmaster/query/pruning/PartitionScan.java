@@ -29,6 +29,10 @@ public record PartitionScan(Partition partition, IntList buckets, List<Expr> con
     return rowCount;
   }
 
+  public boolean hasPrunedBuckets() {
+    return buckets.size() < partition.layout().getBucketCount();
+  }
+
   public long estimateRowsPerTablet() {
     return partition.rowCount() / partition.layout().getBucketCount();
   }

@@ -25,7 +25,7 @@ final class PartitionTree {
   PartitionTree(Table table) {
     List<DataType> types =
         table.definition().getPartitioning().getColumnIdsList().stream()
-            .map(columnId -> table.definition().getColumns(table.getColumnIndex(columnId)))
+            .map(table::getColumn)
             .map(definition -> definition.getColumn().getType())
             .toList();
     List<PartitionIndex.Entry> entries = table.partitions().getEntries();

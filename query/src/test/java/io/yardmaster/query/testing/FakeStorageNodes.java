@@ -135,7 +135,7 @@ public final class FakeStorageNodes implements StorageClient {
     if (behavior == Behavior.UNREACHABLE
         || (behavior == Behavior.LOSES_LATER_PAGES && request.hasFetchPage())) {
       outcome.completeExceptionally(
-          new RpcException(RpcException.Reason.UNREACHABLE, "Connection refused"));
+          new RpcException(RpcException.Reason.UNREACHABLE, "UNREACHABLE: Connection refused"));
     } else if (behavior == Behavior.PAUSED) {
       eventLoop.schedule(
           timeout,

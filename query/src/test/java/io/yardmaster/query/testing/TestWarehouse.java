@@ -127,6 +127,18 @@ public final class TestWarehouse {
     return createTable(name, List.of(DAY), createRanges(days), List.of(ID), 6);
   }
 
+  /** Publishes a version of every partition that reports {@code rowCount} rows, and stores none. */
+  public void setRowCountStatistics(long rowCount) {
+    for (Partition partition : partitions.values()) {
+      partitions =
+          partitions.plus(
+              partition.id(),
+              partition
+                  .withNextVersionCommitted()
+                  .withNextVersionVisible(rowCount - partition.rowCount()));
+    }
+  }
+
   public Table createUnpartitionedTable(String name, int bucketCount) {
     return createTable(name, List.of(), createRanges(List.of()), List.of(ID), bucketCount);
   }
