@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.check;
 
+import io.yardmaster.engine.vector.Vector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -102,19 +103,18 @@ record RoutingCheck(StorageTier tier) {
         Maps.uniqueIndex(samples, sample -> sample.replica().info().getTabletId());
     Set<Finding> findings = new LinkedHashSet<>();
     for (Batch rows : readRows(Lists.transform(samples, Sample::replica), columns)) {
-      for (int index = 0; index < rows.getRowCount(); index++) {
-        Batch row = rows.slice(index, index + 1);
-        Sample sample = requireNonNull(samplesByTabletId.get((Long) row.getRow(0).getLast()));
+      for (Batch tabletRows : splitByTablet(rows)) {
+        Sample sample = requireNonNull(samplesByTabletId.get((Long) tabletRows.getRow(0).getLast()));
         if (!hashIds.isEmpty()
             && !isInBucket(
-                row.selectColumns(Lists.transform(hashIds, columnIds::indexOf)), sample)) {
+                tabletRows.selectColumns(Lists.transform(hashIds, columnIds::indexOf)), sample)) {
           findings.add(
               Kind.WRONG_ROUTING.createFinding(
                   "%s has a row that does not hash to bucket %d of %s",
                   sample.replica(), sample.bucket(), sample.observed()));
         }
         if (!isInPartition(
-            row.selectColumns(Lists.transform(keyIds, columnIds::indexOf)),
+            tabletRows.selectColumns(Lists.transform(keyIds, columnIds::indexOf)),
             sample.observed().partition())) {
           findings.add(
               Kind.WRONG_ROUTING.createFinding(
@@ -125,7 +125,21 @@ record RoutingCheck(StorageTier tier) {
     return findings;
   }
 
-  private static boolean isInBucket(Batch keys, Sample sample) {
+  /** Returns the runs of rows with the same tablet_id, which is the last column. */
+private static List<Batch> splitByTablet(Batch rows) {
+  Vector tabletIds = rows.getColumn(rows.getColumnCount() - 1);
+  List<Batch> runs = new ArrayList<>();
+  int start = 0;
+  for (int end = 1; end <= rows.getRowCount(); end++) {
+    if (end == rows.getRowCount() || tabletIds.getLong(end) != tabletIds.getLong(start)) {
+      runs.add(rows.slice(start, end));
+      start = end;
+    }
+  }
+  return runs;
+}
+
+private static boolean isInBucket(Batch keys, Sample sample) {
     int bucketCount = sample.observed().partition().layout().getBucketCount();
     return Arrays.stream(BucketHash.getBuckets(keys, bucketCount))
         .allMatch(bucket -> bucket == sample.bucket());
