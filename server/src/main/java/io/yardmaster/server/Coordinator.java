@@ -55,7 +55,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,8 +80,8 @@ public final class Coordinator implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
 
-  /** After this time the ports open even without a master, so that /api/ready can say why. */
-  private static final Duration MAX_OPENING_DELAY = Duration.ofSeconds(10);
+  private static final Duration MASTER_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
 
   private final Settings settings;
   private final PrometheusMeterRegistry registry;
@@ -91,7 +90,7 @@ public final class Coordinator implements AutoCloseable {
   private final ClientPorts clientPorts = new ClientPorts();
   private final CountDownLatch removal = new CountDownLatch(1);
   private final WarmUp warmUp = new WarmUp();
-  private volatile boolean warmedUp;
+  private final CountDownLatch warmUpEnd = new CountDownLatch(1);
 
   private Coordinator(Settings settings) {
     this.settings = settings;
@@ -99,9 +98,7 @@ public final class Coordinator implements AutoCloseable {
         addComponent(new Metrics(settings.get(CoordinatorSettings.DATA_DIRECTORY))).getRegistry();
   }
 
-  /**
-   * Returns once the ports are open: after the warm-up, or else after {@link #MAX_OPENING_DELAY}.
-   */
+  /** Returns once the ports are open, which may be before a master is elected. */
   public static Coordinator start(Settings settings) {
     settings.validate(SETTINGS);
 
@@ -166,7 +163,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private boolean isServing() {
-    return warmedUp && !clientPorts.isClosed();
+    return warmUpEnd.getCount() == 0 && !clientPorts.isClosed();
   }
 
   private void serveClients(ClusterContext cluster) {
@@ -198,15 +195,32 @@ public final class Coordinator implements AutoCloseable {
 
     registerRemovalMethods(cluster.peerServer());
 
-    warmUp
-        .runRemainingSteps(cluster.metadata())
-        .thenRun(() -> warmedUp = true)
-        .completeOnTimeout(null, MAX_OPENING_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    awaitWarmUp(cluster);
     addComponent(clientPorts)
         .open(
             () -> MysqlServer.start(settings, sessions, authenticator, registry),
             () -> HttpServer.start(settings, router));
+  }
+
+  /** Without a master it gives up early, so that {@code /api/ready} can tell an operator why. */
+  private void awaitWarmUp(ClusterContext cluster) {
+    warmUp
+        .runRemainingSteps(cluster.metadata())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                logger.warn("The warm-up failed, so the first requests will be slow", failure);
+              }
+              warmUpEnd.countDown();
+            });
+    if (!Uninterruptibles.awaitUninterruptibly(warmUpEnd, MASTER_DISCOVERY_TIMEOUT)) {
+      switch (cluster.health().getJournalStatus().state()) {
+        case LEADER, FOLLOWER, OBSERVER -> {
+          var _ = Uninterruptibles.awaitUninterruptibly(warmUpEnd, CATCH_UP_TIMEOUT);
+        }
+        case NO_LEADER, RECOVERING, FAILED -> {}
+      }
+    }
   }
 
   private void registerRemovalMethods(PeerServer server) {
