@@ -1,20 +1,15 @@
 package io.yardmaster.acceptance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.net.HostAndPort;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.PendingLoad;
 import io.yardmaster.testing.TestCluster;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -88,12 +83,10 @@ class CoordinatorRemovalTest {
   void finishesRunningLoadAndQueryAndThenExits() throws IOException, SQLException {
     cluster.start();
     otherClient.executeSql("ALTER SYSTEM TRANSFER MASTER TO '%s'".formatted(voter.address()));
-    try (Socket load = beginLoad(voter.client());
+    try (PendingLoad load = new PendingLoad(voter.client(), "freight", "events");
         Connection connection = voter.client().openConnection();
         Statement statement = connection.createStatement()) {
-      BufferedReader loadReplies =
-          new BufferedReader(new InputStreamReader(load.getInputStream(), UTF_8));
-      assertThat(loadReplies.readLine()).contains("100 Continue");
+
       statement.setFetchSize(Integer.MIN_VALUE);
       ResultSet rows = statement.executeQuery(LARGE_QUERY);
 
@@ -104,9 +97,8 @@ class CoordinatorRemovalTest {
           TIMEOUT,
           voter + " to close its ports",
           () -> !voter.client().fetchHealth().isAvailable());
-      load.getOutputStream().write('1');
 
-      assertThat(loadReplies.readAllAsString()).contains("\"Success\"");
+      assertThat(load.finishLoad()).contains("\"Success\"");
       int receivedCount = 0;
       while (rows.next()) {
         receivedCount++;
@@ -126,26 +118,6 @@ class CoordinatorRemovalTest {
     cluster.start();
 
     assertThat(otherClient.executeSql("SHOW FRONTENDS")).hasSize(2);
-  }
-
-  /** Sends the head of a Stream Load whose body is one byte. */
-  private static Socket beginLoad(CoordinatorClient client) throws IOException {
-    Socket socket =
-        new Socket(
-            InetAddress.getLoopbackAddress(),
-            HostAndPort.fromString(client.httpAddress()).getPort());
-    socket.setSoTimeout((int) TIMEOUT.toMillis());
-    String head =
-        String.join(
-            "\r\n",
-            "PUT /api/freight/events/_stream_load HTTP/1.1",
-            "Host: " + client.httpAddress(),
-            "Authorization: " + client.formatAuthorizationHeader(),
-            "Expect: 100-continue",
-            "Content-Length: 1",
-            "\r\n");
-    socket.getOutputStream().write(head.getBytes(UTF_8));
-    return socket;
   }
 
   private static int countRows(CoordinatorClient client) {

@@ -87,6 +87,25 @@ final class CutOverFixture implements AutoCloseable {
     waitForCoordinators();
   }
 
+  void adoptTier() throws IOException {
+    Path manifestFile = resolveFile("legacy.jsonl");
+    legacy.exportManifest(manifestFile);
+    runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    runCommand("adopt run --manifest " + manifestFile).requireSuccess();
+  }
+
+  void decommissionFirstNode() {
+    getClient()
+        .executeSql(
+            "ALTER SYSTEM DECOMMISSION BACKEND '%s'"
+                .formatted(cluster.getNodes().getFirst().address()));
+    int remainingCount = cluster.getNodes().size() - 1;
+    Polling.requireWithin(
+        TIMEOUT,
+        "the node to be dropped",
+        () -> getClient().fetchHealth().nodeCount() == remainingCount);
+  }
+
   void destroyDisk(Member member) {
     cluster.getProcess(member).kill();
     Directories.deleteTree(member.dataDirectory());

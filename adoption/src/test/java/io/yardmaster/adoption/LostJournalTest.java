@@ -107,13 +107,7 @@ class LostJournalTest {
     Member node = fixture.cluster.getDirectory().addMember(MemberKind.STORAGE_NODE, Map.of());
     fixture.cluster.startMember(node);
     fixture.getClient().executeSql("ALTER SYSTEM ADD BACKEND '%s'".formatted(node.address()));
-    fixture
-        .getClient()
-        .executeSql(
-            "ALTER SYSTEM DECOMMISSION BACKEND '%s'"
-                .formatted(fixture.cluster.getNodes().getFirst().address()));
-    Polling.requireWithin(
-        TIMEOUT, "the decommissioning", () -> fixture.getClient().fetchHealth().nodeCount() == 4);
+    fixture.decommissionFirstNode();
     return node;
   }
 

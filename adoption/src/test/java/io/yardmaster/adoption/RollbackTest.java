@@ -1,6 +1,5 @@
 package io.yardmaster.adoption;
 
-import static io.yardmaster.adoption.CutOverFixture.TIMEOUT;
 import static io.yardmaster.adoption.CutOverFixture.assertStatus;
 import static io.yardmaster.adoption.CutOverFixture.sortRows;
 import static io.yardmaster.adoption.legacy.LegacyCoordinator.ALL_NODES;
@@ -12,7 +11,6 @@ import io.yardmaster.adoption.legacy.LegacyTable;
 import io.yardmaster.adoption.legacy.LegacyTransaction;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
-import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
@@ -48,7 +46,7 @@ class RollbackTest {
   void legacyCoordinatorResumesFromExportWithAllRowsAndLabels() throws IOException {
     LegacyTable table = legacy.createTable("events", KeyModel.DUPLICATE, 2, 4);
     assertThat(legacy.loadRows(table, "before", addExpectedRows(table), ALL_NODES)).isTrue();
-    adoptTier();
+    fixture.adoptTier();
     changeRowsAndPlacement(table);
 
     Path exportFile = fixture.resolveFile("export.jsonl");
@@ -62,24 +60,9 @@ class RollbackTest {
     verifyNewLoads(importedTable);
   }
 
-  private void adoptTier() throws IOException {
-    Path manifestFile = fixture.resolveFile("legacy.jsonl");
-    legacy.exportManifest(manifestFile);
-    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
-    fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
-  }
-
   private void changeRowsAndPlacement(LegacyTable table) {
     assertStatus(fixture.loadRows("events", "adopted", addExpectedRows(table)), "Success");
-    fixture
-        .getClient()
-        .executeSql(
-            "ALTER SYSTEM DECOMMISSION BACKEND '%s'"
-                .formatted(fixture.cluster.getNodes().getFirst().address()));
-    Polling.requireWithin(
-        TIMEOUT,
-        "the node to be dropped",
-        () -> fixture.getClient().fetchHealth().nodeCount() == 3);
+    fixture.decommissionFirstNode();
     assertStatus(
         fixture
             .getClient()

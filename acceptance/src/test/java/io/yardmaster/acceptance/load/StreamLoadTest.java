@@ -53,7 +53,8 @@ class StreamLoadTest {
   void requestWithoutBodyOrWithTwoLabelsLeavesLabelFree() {
     createTable(EVENTS);
 
-    JsonNode reply = curl.fetchJson("/api/" + database + "/t/_stream_load", "-X", "PUT", "-H", "label:a");
+    JsonNode reply =
+        curl.fetchJson("/api/" + database + "/t/_stream_load", "-X", "PUT", "-H", "label:a");
     assertFails("Invalid label=b, a", "1,Cork,1", "label:b", "label:a");
 
     assertThat(reply.get("data").asText()).contains("Content-Length");

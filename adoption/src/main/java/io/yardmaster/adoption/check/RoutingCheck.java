@@ -1,6 +1,5 @@
 package io.yardmaster.adoption.check;
 
-import io.yardmaster.engine.vector.Vector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -16,6 +15,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -104,7 +104,8 @@ record RoutingCheck(StorageTier tier) {
     Set<Finding> findings = new LinkedHashSet<>();
     for (Batch rows : readRows(Lists.transform(samples, Sample::replica), columns)) {
       for (Batch tabletRows : splitByTablet(rows)) {
-        Sample sample = requireNonNull(samplesByTabletId.get((Long) tabletRows.getRow(0).getLast()));
+        Sample sample =
+            requireNonNull(samplesByTabletId.get((Long) tabletRows.getRow(0).getLast()));
         if (!hashIds.isEmpty()
             && !isInBucket(
                 tabletRows.selectColumns(Lists.transform(hashIds, columnIds::indexOf)), sample)) {
@@ -126,20 +127,20 @@ record RoutingCheck(StorageTier tier) {
   }
 
   /** Returns the runs of rows with the same tablet_id, which is the last column. */
-private static List<Batch> splitByTablet(Batch rows) {
-  Vector tabletIds = rows.getColumn(rows.getColumnCount() - 1);
-  List<Batch> runs = new ArrayList<>();
-  int start = 0;
-  for (int end = 1; end <= rows.getRowCount(); end++) {
-    if (end == rows.getRowCount() || tabletIds.getLong(end) != tabletIds.getLong(start)) {
-      runs.add(rows.slice(start, end));
-      start = end;
+  private static List<Batch> splitByTablet(Batch rows) {
+    Vector tabletIds = rows.getColumn(rows.getColumnCount() - 1);
+    List<Batch> runs = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= rows.getRowCount(); end++) {
+      if (end == rows.getRowCount() || tabletIds.getLong(end) != tabletIds.getLong(start)) {
+        runs.add(rows.slice(start, end));
+        start = end;
+      }
     }
+    return runs;
   }
-  return runs;
-}
 
-private static boolean isInBucket(Batch keys, Sample sample) {
+  private static boolean isInBucket(Batch keys, Sample sample) {
     int bucketCount = sample.observed().partition().layout().getBucketCount();
     return Arrays.stream(BucketHash.getBuckets(keys, bucketCount))
         .allMatch(bucket -> bucket == sample.bucket());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.net.HostAndPort;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.report.RequestSummary;
@@ -18,13 +17,10 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.PendingLoad;
 import io.yardmaster.testing.TestCluster;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -156,31 +152,12 @@ class MaintenanceTest {
   /** The driver retries, and so would hide a load that the shutdown cuts off. This one does not. */
   private void stopDuringLoad(Member voter) {
     CoordinatorClient client = voter.client();
-    try (Socket socket =
-        new Socket(
-            InetAddress.getLoopbackAddress(),
-            HostAndPort.fromString(client.httpAddress()).getPort())) {
-      socket.setSoTimeout((int) TIMEOUT.toMillis());
-      String head =
-          String.join(
-              "\r\n",
-              "PUT /api/traffic/restarts/_stream_load HTTP/1.1",
-              "Host: " + client.httpAddress(),
-              "Authorization: " + client.formatAuthorizationHeader(),
-              "Expect: 100-continue",
-              "Content-Length: 1",
-              "\r\n");
-      socket.getOutputStream().write(head.getBytes(UTF_8));
-      BufferedReader replies =
-          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-      assertThat(replies.readLine()).contains("100 Continue");
+    try (PendingLoad load = new PendingLoad(client, "traffic", "restarts")) {
       cluster.getProcess(voter).findHandle().orElseThrow().destroy();
       Polling.requireWithin(
           TIMEOUT, voter + " to close its port", () -> !client.fetchHealth().isAvailable());
 
-      socket.getOutputStream().write('1');
-
-      assertThat(replies.readAllAsString()).contains("\"Success\"");
+      assertThat(load.finishLoad()).contains("\"Success\"");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
