@@ -68,7 +68,7 @@ final class PartitionPacer {
     IntSummaryStatistics counts =
         current.stream()
             .filter(replica -> newestVersion - replica.getVersion() <= MAX_VERSION_LAG)
-            .mapToInt(ReplicaHistory::getRowsetCount)
+            .mapToInt(ReplicaHistory::getWrittenRowsetCount)
             .summaryStatistics();
     double elapsedSeconds = Math.max(0, startNanos - versionNanos) / 1e9;
     ownVersionCount = 1 + ownVersionCount * Math.exp(-elapsedSeconds / OWN_VERSION_DECAY_SECONDS);

@@ -16,8 +16,12 @@ final class ReplicaHistory {
   /** The difference also moves a little with the number of staged rowsets. */
   private static final int MIN_DETECTED_MERGE = 3;
 
+  /** Only a clone adds this many rowsets between two writes. It can copy one per version (C2). */
+  private static final int MIN_CLONED_COUNT = 128;
+
   private final long nodeId;
   private int rowsetCount;
+  private int clonedRowsetCount;
   private long version;
   private long updateNanos;
   private long mergedCount = Long.MIN_VALUE;
@@ -30,6 +34,10 @@ final class ReplicaHistory {
   }
 
   void recordReply(long contiguousVersion, int newRowsetCount, long nowNanos) {
+    int addedCount = newRowsetCount - rowsetCount;
+    clonedRowsetCount =
+        Math.min(
+            newRowsetCount, clonedRowsetCount + (addedCount >= MIN_CLONED_COUNT ? addedCount : 0));
     rowsetCount = newRowsetCount;
     version = contiguousVersion;
     updateNanos = nowNanos;
@@ -52,8 +60,9 @@ final class ReplicaHistory {
     return nodeId;
   }
 
-  int getRowsetCount() {
-    return rowsetCount;
+  /** Leaves out the rowsets from a clone, which fewer versions would hardly help to merge. */
+  int getWrittenRowsetCount() {
+    return rowsetCount - clonedRowsetCount;
   }
 
   long getVersion() {

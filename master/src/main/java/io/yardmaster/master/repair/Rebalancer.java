@@ -48,6 +48,11 @@ final class Rebalancer {
   /** A group is split only if it takes more than this share of the writes that a node may have. */
   private static final double MIN_SPLIT_SHARE = 0.5;
 
+  // While nodes retain a partition's first rowsets (P5), a clone copies up to one rowset per
+  // version (C2).
+  private static final int MAX_CHEAP_VERSION_COUNT = 96;
+  private static final double MAX_RETAINED_AGE_SECONDS = 1_200;
+
   /**
    * What the master knew when the round began.
    *
@@ -120,7 +125,7 @@ final class Rebalancer {
   private Collection<Partition> samplePartitions() {
     List<Partition> partitions =
         cluster.image().partitions().values().stream()
-            .filter(Partition::created)
+            .filter(partition -> partition.created() && !hasLongRetainedHistory(partition))
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(partitions, random);
     Map<Long, Partition> sample = new LinkedHashMap<>();
@@ -133,6 +138,15 @@ final class Rebalancer {
             partitions.stream().limit(SAMPLED_PARTITION_COUNT))
         .forEach(partition -> sample.put(partition.id(), partition));
     return sample.values();
+  }
+
+  /**
+   * The destination would spend minutes on merging such a history. The age is estimated from the
+   * rate.
+   */
+  private boolean hasLongRetainedHistory(Partition partition) {
+    return partition.committedVersion() > MAX_CHEAP_VERSION_COUNT
+        && partition.committedVersion() < rates.getRate(partition) * MAX_RETAINED_AGE_SECONDS;
   }
 
   private boolean isSplittable(TabletGroup group) {

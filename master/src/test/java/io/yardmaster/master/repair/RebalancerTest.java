@@ -63,6 +63,17 @@ class RebalancerTest {
   }
 
   @Test
+  void leavesYoungPartitionWithManyVersions() {
+    MetadataImage image = createImage(6, 1, _ -> 1);
+    WriteRates rates = new WriteRates(image, 0);
+    rates.ratesByPartition().put(1, 10);
+
+    assertThat(planMoves(commitVersions(image, 50), 6, rates)).isNotEmpty();
+    assertThat(planMoves(commitVersions(image, 1_000), 6, rates)).isEmpty();
+    assertThat(planMoves(commitVersions(image, 20_000), 6, rates)).isNotEmpty();
+  }
+
+  @Test
   void movesReplicasOffFullNode() {
     MetadataImage image = createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4);
 
@@ -83,6 +94,14 @@ class RebalancerTest {
     assertThat(planMoves(createImage(nodes, image.partitions()), 4, new WriteRates(image, 0)))
         .hasSize(BUCKET_COUNT)
         .allMatch(move -> move.sourceNodeId() <= 2 && move.destination().getId() == 4);
+  }
+
+  private static MetadataImage commitVersions(MetadataImage image, int versionCount) {
+    Partition partition = image.getPartition(1);
+    for (int version = 0; version < versionCount; version++) {
+      partition = partition.withNextVersionCommitted();
+    }
+    return createImage(image.nodes(), image.partitions().plus(partition.id(), partition));
   }
 
   private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
