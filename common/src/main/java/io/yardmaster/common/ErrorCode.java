@@ -36,7 +36,7 @@ public enum ErrorCode {
   EVALUATION_ERROR,
 
   LABEL_EXISTS,
-  TRANSACTION_NOT_FOUND,
+
   TRANSACTION_ABORTED,
   INVALID_TRANSACTION_STATE,
   /** The state that the request was based on has changed. */

@@ -21,7 +21,7 @@ public final class ConsensusSettings {
       Setting.ofDuration(
           "election_timeout",
           "800ms",
-          "How long the master may be silent before it is replaced. Keep it well above GC pauses, and above 20 times the disk's fsync time.");
+          "How long the master may be silent before it is replaced. Keep it well above GC pauses, and above 5 times the disk's fsync time.");
   public static final Setting<Duration> READ_BARRIER_TIMEOUT =
       Setting.ofDuration(
           "read_barrier_timeout",

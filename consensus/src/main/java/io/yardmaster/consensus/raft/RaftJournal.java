@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
-import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
@@ -37,13 +35,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +63,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private final LeadershipTracker leadership;
   private final ThreadEventLoop barrierLoop = new ThreadEventLoop("journal-read-barrier");
   private final ReadBarrier readBarrier;
-  private final Timer appendTimer;
-  private final Timer readIndexTimer;
+  private final JournalMetrics metrics;
   private final Thread supervisor =
       Thread.ofPlatform().name("journal-supervisor").daemon().unstarted(this::superviseMember);
   private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
@@ -96,8 +91,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     snapshotVerifier =
         new SnapshotVerifier(context.directory(), context.stateMachine()::isCheckedOnRead);
     leadership = new LeadershipTracker(context.ownAddress());
-    appendTimer = registry.timer("yardmaster.journal.append");
-    readIndexTimer = registry.timer("yardmaster.journal.read.index");
+    metrics = new JournalMetrics(registry);
     readBarrier =
         new ReadBarrier(
             this::startReadIndex,
@@ -146,16 +140,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
           "Cannot open data_directory=%s: %s".formatted(dataDirectory, e),
           e);
     }
-    registry.gauge("yardmaster.journal.term", journal, it -> it.getStatus().term());
-    registry.gauge(
-        "yardmaster.journal.applied.index", journal, it -> it.getStatus().appliedIndex());
-    for (State state : State.values()) {
-      registry.gauge(
-          "yardmaster.journal.state",
-          Tags.of("state", state.name().toLowerCase(Locale.ROOT)),
-          journal,
-          it -> it.getStatus().state() == state ? 1 : 0);
-    }
+    journal.metrics.registerGauges(journal);
     journal.supervisor.start();
     return journal;
   }
@@ -163,8 +148,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   @Override
   public CompletableFuture<R> append(long expectedTerm, byte[] entry) {
     checkArgument(entry.length > 0, "entry is empty");
-    return recordLatency(
-        appendTimer,
+    return metrics.timeAppend(
         () -> callRunningJournal(journal -> journal.getMember().appendEntry(expectedTerm, entry)));
   }
 
@@ -331,8 +315,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   }
 
   private CompletableFuture<Void> startReadIndex() {
-    return recordLatency(
-        readIndexTimer, () -> callRunningJournal(journal -> journal.getMember().startReadIndex()));
+    return metrics.timeReadIndex(
+        () -> callRunningJournal(journal -> journal.getMember().startReadIndex()));
   }
 
   private <T> CompletableFuture<T> callRunningJournal(
@@ -363,13 +347,5 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       snapshotVerifier.requestFullVerification();
       fatalErrorHandler.accept(error);
     }
-  }
-
-  private static <T> CompletableFuture<T> recordLatency(
-      Timer timer, Supplier<CompletableFuture<T>> call) {
-    Timer.Sample sample = Timer.start();
-    CompletableFuture<T> result = call.get();
-    result.thenRun(() -> sample.stop(timer));
-    return result;
   }
 }

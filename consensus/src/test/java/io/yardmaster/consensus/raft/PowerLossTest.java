@@ -8,7 +8,9 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.google.common.primitives.Longs;
+import io.yardmaster.consensus.ConsensusSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,8 @@ import org.rocksdb.RocksDBException;
 /** Starts members from the files that a power loss can leave in the middle of a write. */
 class PowerLossTest extends JournalFixture {
   private static final int PAGE_BYTES = 4_096;
+  private static final int ENTRY_FAMILY = 0;
+  private static final int CONFIGURATION_FAMILY = 1;
 
   /** Spans several of the 32 KiB blocks of RocksDB's write-ahead log. */
   private static final String LONG_LINE = "x".repeat(100_000);
@@ -80,7 +84,10 @@ class PowerLossTest extends JournalFixture {
     TestMember member = startCluster(1);
     appendLines(5);
     member.rebootMachine();
-    storeConfiguration(member, 15, member.address + ":7");
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(new LogId(15, 1));
+    entry.setPeers(List.of(JRaftUtils.getPeerId(member.address + ":7")));
+    storeEntry(member, CONFIGURATION_FAMILY, entry);
 
     member.start();
     appendLines(20);
@@ -90,6 +97,31 @@ class PowerLossTest extends JournalFixture {
     assertNothingLost();
     assertThat(member.getJournal().getMembership().voters()).containsExactly(member.address);
     assertNothingQuarantined(member);
+  }
+
+  /** The library fsyncs the log's new first index, but not the deletion of the earlier entries. */
+  @Test
+  void conflictingEntryBelowFirstIndexIsIgnored() throws RocksDBException {
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "20");
+    TestMember member = startCluster(1);
+    appendUntilNextSnapshot(member);
+    appendLines(5);
+    member.kill();
+    long snapshotIndex =
+        Long.parseLong(
+            listSnapshots(member).getFirst().getFileName().toString().replace("snapshot_", ""));
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
+    entry.setId(new LogId(snapshotIndex, 7));
+    storeEntry(member, ENTRY_FAMILY, entry);
+    storeValue(
+        member,
+        CONFIGURATION_FAMILY,
+        RocksDBLogStorage.FIRST_LOG_IDX_KEY,
+        Longs.toByteArray(snapshotIndex + 1));
+
+    member.start();
+
+    assertNothingLost();
   }
 
   private static void assertNothingQuarantined(TestMember member) {
@@ -111,11 +143,17 @@ class PowerLossTest extends JournalFixture {
     Files.write(file, bytes);
   }
 
-  private static void storeConfiguration(TestMember member, long index, String voterPeerId)
+  private static void storeEntry(TestMember member, int familyIndex, LogEntry entry)
       throws RocksDBException {
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
-    entry.setId(new LogId(index, 1));
-    entry.setPeers(List.of(JRaftUtils.getPeerId(voterPeerId)));
+    storeValue(
+        member,
+        familyIndex,
+        Longs.toByteArray(entry.getId().getIndex()),
+        LogEntryV2CodecFactory.getInstance().encoder().encode(entry));
+  }
+
+  private static void storeValue(TestMember member, int familyIndex, byte[] key, byte[] value)
+      throws RocksDBException {
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (RocksDB database =
         RocksDB.open(
@@ -124,10 +162,7 @@ class PowerLossTest extends JournalFixture {
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY),
                 new ColumnFamilyDescriptor("Configuration".getBytes(UTF_8))),
             handles)) {
-      database.put(
-          handles.getLast(),
-          Longs.toByteArray(index),
-          LogEntryV2CodecFactory.getInstance().encoder().encode(entry));
+      database.put(handles.get(familyIndex), key, value);
     }
   }
 }

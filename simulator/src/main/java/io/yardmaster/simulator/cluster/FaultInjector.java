@@ -174,7 +174,7 @@ public final class FaultInjector {
 
   private CoordinatorHost drawCoordinator() {
     return scheduler.drawBoolean(0.5)
-        ? cluster.getCoordinator(cluster.getCommittedImage().cluster().getMasterAddress())
+        ? cluster.getMaster()
         : scheduler.drawElement(cluster.getCoordinators());
   }
 

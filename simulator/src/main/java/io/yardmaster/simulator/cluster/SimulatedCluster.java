@@ -92,6 +92,11 @@ public final class SimulatedCluster implements NodeHost.Peers {
     return List.copyOf(coordinators.values());
   }
 
+  /** Returns the coordinator that began the latest epoch. */
+  public CoordinatorHost getMaster() {
+    return getCoordinator(getCommittedImage().cluster().getMasterAddress());
+  }
+
   public MetadataImage getCommittedImage() {
     return checker.getCommittedImage();
   }

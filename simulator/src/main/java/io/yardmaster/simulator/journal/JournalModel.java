@@ -73,7 +73,7 @@ public final class JournalModel {
     }
   }
 
-  public long getCommitIndex() {
+  private long getCommitIndex() {
     return committedEntries.size();
   }
 

@@ -1,0 +1,103 @@
+package io.yardmaster.simulator.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.Settings;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.LoadRequest;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
+import io.yardmaster.simulator.cluster.Scenario;
+import io.yardmaster.simulator.cluster.SimulatedCluster;
+import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Scripted faults on one tablet, in virtual time. A random run has no limit on a single stall. */
+abstract class ScriptedFixture {
+  private static final String TABLE = "events";
+  static final Duration STEP = Duration.ofSeconds(2);
+
+  final Scheduler scheduler = new Scheduler(1, null);
+  final SimulatedCluster cluster =
+      new SimulatedCluster(
+          scheduler,
+          new Scenario(
+              Scenario.REPLICATION_FACTOR,
+              /* deadNodeCount= */ 0,
+              /* tableCount= */ 1,
+              STEP,
+              STEP,
+              List.of(),
+              /* messageFaultProbability= */ 0,
+              new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(10), 1_000),
+              Settings.DEFAULTS
+                  .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
+                  .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")));
+  List<NodeHost> voters;
+
+  @BeforeEach
+  void createTablet() {
+    voters = Stream.generate(this::addNode).limit(Scenario.REPLICATION_FACTOR).toList();
+    executeCommand(
+        Command.newBuilder()
+            .setCreateDatabase(Command.CreateDatabase.newBuilder().setName(Tables.DATABASE)));
+    executeCommand(
+        Command.newBuilder().setCreateTable(Tables.defineTable(TABLE, 1).removePartitions(1)));
+    assertLoadBecomesVisible();
+  }
+
+  void assertLoadBecomesVisible() {
+    assertThat(loadRow(/* twoPhase= */ false).state()).isEqualTo(TransactionState.VISIBLE);
+  }
+
+  LoadResult loadRow(boolean twoPhase) {
+    return getResult(startLoad(getServices(), twoPhase));
+  }
+
+  CompletableFuture<LoadResult> startLoad(CoordinatorHost.Services services, boolean twoPhase) {
+    Table table = cluster.getCommittedImage().catalog().getTable(Tables.DATABASE, TABLE);
+    LoadRequest request =
+        LoadRequest.builder(table, "root")
+            .setLabel("label" + scheduler.nanoTime())
+            .setTwoPhase(twoPhase)
+            .build();
+    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
+    rows.appendValues(0L, scheduler.nanoTime());
+    try (Load load = services.loads().beginLoad(request)) {
+      load.appendRows(rows.build());
+      return load.commit();
+    }
+  }
+
+  NodeHost addNode() {
+    String address = cluster.startNewNode();
+    executeCommand(
+        Command.newBuilder().setAddNodes(Command.AddNodes.newBuilder().addAddresses(address)));
+    return cluster.getNode(address);
+  }
+
+  void executeCommand(Command.Builder command) {
+    assertThat(getResult(getServices().context().master().execute(command.build())).getErrorCode())
+        .isEmpty();
+  }
+
+  <T> T getResult(CompletableFuture<T> request) {
+    scheduler.runFor(STEP);
+    assertThat(request).isDone();
+    return request.join();
+  }
+
+  CoordinatorHost.Services getServices() {
+    return cluster.getCoordinators().getFirst().getServices();
+  }
+}
