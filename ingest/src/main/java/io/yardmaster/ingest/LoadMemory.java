@@ -6,8 +6,8 @@ import io.yardmaster.ingest.format.TextRow;
  * Keeps the reservation of one load at what the load holds. Its methods throw {@code OVERLOADED} if
  * that is refused. Not thread-safe.
  *
- * <p>The reservation does not shrink while rows arrive, so a load whose rows stay alike is refused
- * within its first chunk or not at all.
+ * <p>The reservation stays at its peak while rows arrive, so a load whose rows stay alike is
+ * refused within its first chunk or not at all.
  */
 public final class LoadMemory {
   /** A load that fits one such chunk is never streamed. */
@@ -19,8 +19,8 @@ public final class LoadMemory {
   /** With one more slice or row, the rows of a single tablet stay below the frame limit (N4). */
   private static final long MAX_CHUNK_BYTES = 4 << 20;
 
-  /** Each chunk sends an item to each tablet, so a load into many tablets needs larger chunks. */
-  private static final long CHUNK_BYTES_PER_TABLET = 4 * 1024;
+  /** Each chunk encodes each column for each tablet, which pays off from about 50 values. */
+  private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 400;
 
   private static final long FIXED_BYTES = 4 * 1024;
 
@@ -43,6 +43,8 @@ public final class LoadMemory {
   private long rowBytes;
 
   private long tabletCount;
+  private long peakBytes;
+  private boolean reservesInAdvance = true;
   private long chunkBytes = MIN_CHUNK_BYTES;
 
   LoadMemory(LoadAdmission.Reservation reservation, int columnCount) {
@@ -52,15 +54,23 @@ public final class LoadMemory {
 
   /** Reserves in advance, so that no work is spent on a load that would be refused later. */
   public void expectInput(long byteCount) {
-    reservation.growTo(
-        decoderBytes
-            + FIXED_BYTES
-            + (TEXT_COPY_COUNT + ROW_COPY_COUNT) * Math.min(byteCount, MIN_CHUNK_BYTES));
+    if (reservesInAdvance) {
+      reservation.growTo(
+          decoderBytes
+              + FIXED_BYTES
+              + (TEXT_COPY_COUNT + ROW_COPY_COUNT) * Math.min(byteCount, MIN_CHUNK_BYTES));
+    }
+  }
+
+  /** Returns what was reserved in advance, which a slow sender could keep unused for minutes. */
+  public void stopExpectingInput() {
+    reservesInAdvance = false;
+    reservation.shrinkTo(peakBytes);
   }
 
   public void addDecoder(long byteCount) {
     decoderBytes += byteCount;
-    reservation.growTo(estimateTotalBytes());
+    reserveHeldBytes();
   }
 
   /**
@@ -69,19 +79,19 @@ public final class LoadMemory {
    */
   public void addText(long byteCount) {
     textBytes = Math.min(textBytes + byteCount, TextRow.MAX_BYTES);
-    reservation.growTo(estimateTotalBytes());
+    reserveHeldBytes();
   }
 
   void setBufferBytes(long bufferBytes) {
     textBytes = 0;
     rowBytes = bufferBytes;
-    reservation.growTo(estimateTotalBytes());
+    reserveHeldBytes();
   }
 
   /** For a load with a transaction of its own. A partition has only one shared one at a time. */
   void setTabletCount(long tabletCount) {
     this.tabletCount = tabletCount;
-    reservation.growTo(estimateTotalBytes());
+    reserveHeldBytes();
   }
 
   /** Returns whether the buffered rows are at least a chunk. */
@@ -92,11 +102,15 @@ public final class LoadMemory {
   /** Doubles the chunk size if that makes the load faster and memory is plentiful. */
   boolean tryGrowChunk() {
     long preferredBytes =
-        Math.clamp(tabletCount * CHUNK_BYTES_PER_TABLET, DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    if (chunkBytes >= preferredBytes
-        || !reservation.tryGrowFromSpare(estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES))) {
+        Math.clamp(
+            tabletCount * columnCount * CHUNK_BYTES_PER_ENCODED_COLUMN,
+            DEFAULT_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
+    long totalBytes = Math.max(peakBytes, estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES));
+    if (chunkBytes >= preferredBytes || !reservation.tryGrowFromSpare(totalBytes)) {
       return false;
     }
+    peakBytes = totalBytes;
     chunkBytes *= 2;
     return true;
   }
@@ -111,6 +125,11 @@ public final class LoadMemory {
   /** Returns the memory of a load that waits for its group. */
   static long estimateGroupedBytes(long rowBytes) {
     return FIXED_BYTES + ROW_COPY_COUNT * rowBytes;
+  }
+
+  private void reserveHeldBytes() {
+    peakBytes = Math.max(peakBytes, estimateTotalBytes());
+    reservation.growTo(peakBytes);
   }
 
   private long estimateTotalBytes() {

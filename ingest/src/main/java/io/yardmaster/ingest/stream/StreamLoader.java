@@ -117,16 +117,16 @@ public record StreamLoader(
     private void readRows(
         StreamLoadOptions options, InputFields fields, RowConsumer consumer, LoadMemory memory)
         throws IOException {
-      request.bodyTimeoutSetter().accept(options.timeout());
+      InputStream body = request.body().openStream(options.timeout(), memory::stopExpectingInput);
       memory.addDecoder(options.compression().getDecoderBytes());
-      memory.expectInput(request.expectedBodyBytes().getAsLong());
+      memory.expectInput(request.body().estimateLength());
       try (InputStream input =
-          new ProxyInputStream(options.compression().decompressStream(request.body())) {
+          new ProxyInputStream(options.compression().decompressStream(body)) {
             @Override
             protected void afterRead(int readBytes) {
               if (readBytes > 0) {
                 byteCount += readBytes;
-                memory.expectInput(request.expectedBodyBytes().getAsLong());
+                memory.expectInput(request.body().estimateLength());
                 memory.addText(readBytes);
               }
             }

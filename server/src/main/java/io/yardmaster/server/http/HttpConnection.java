@@ -27,7 +27,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final HttpRouter router;
-  private final BooleanSupplier allowsKeepAlive;
+  private final boolean allowsKeepAlive;
 
   /** Holds at most what one socket read decodes to, because reading stops while it has entries. */
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
@@ -71,7 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange current;
   private boolean draining;
 
-  HttpConnection(Channel channel, HttpRouter router, BooleanSupplier allowsKeepAlive) {
+  HttpConnection(Channel channel, HttpRouter router, boolean allowsKeepAlive) {
     this.channel = channel;
     this.router = router;
     this.allowsKeepAlive = allowsKeepAlive;
@@ -194,8 +193,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     exchange.state = State.REPLYING;
     exchange.body.fail("The request has been answered");
     FullHttpResponse response = reply.toResponse();
-    exchange.keepAlive =
-        !draining && allowsKeepAlive.getAsBoolean() && HttpUtil.isKeepAlive(exchange.request);
+    exchange.keepAlive = !draining && allowsKeepAlive && HttpUtil.isKeepAlive(exchange.request);
     HttpUtil.setKeepAlive(
         response.headers(), exchange.request.protocolVersion(), exchange.keepAlive);
     // The next request waits for this write, so a client that reads nothing has one reply queued.

@@ -105,6 +105,6 @@ public final class HttpServer implements AutoCloseable {
         new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
         new HttpServerCodec(decoding),
         new HttpConnection(
-            channel, router, () -> connectionSlots.availablePermits() >= reservedSlotCount));
+            channel, router, connectionSlots.availablePermits() >= reservedSlotCount));
   }
 }

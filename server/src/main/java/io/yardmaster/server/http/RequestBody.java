@@ -19,10 +19,13 @@ public final class RequestBody extends InputStream {
   /** The connection stops reading from its socket while this many bytes are unread. */
   static final int MAX_BUFFERED_BYTES = 64 * 1024;
 
+  private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
+
   private final ByteBuf buffer = Unpooled.buffer(0);
   private final Runnable resumeReading;
   private final long startNanos = System.nanoTime();
   private Duration timeout = Duration.ofMinutes(1);
+  private Runnable stallListener = () -> {};
   private long estimatedLength;
   private boolean complete;
   private @Nullable String failure;
@@ -44,6 +47,11 @@ public final class RequestBody extends InputStream {
   /** Sets the time, from the start of the request, within which the whole body must arrive. */
   public synchronized void setTimeout(Duration timeout) {
     this.timeout = timeout;
+  }
+
+  /** {@code listener} runs on the reading thread when a read has waited long for the sender. */
+  public synchronized void setStallListener(Runnable listener) {
+    stallListener = listener;
   }
 
   /** Reads the whole body as UTF-8. */
@@ -81,6 +89,7 @@ public final class RequestBody extends InputStream {
   }
 
   private void awaitInput() throws IOException {
+    boolean stalled = false;
     while (failure == null && !complete && !buffer.isReadable()) {
       long remainingNanos = timeout.toNanos() - (System.nanoTime() - startNanos);
       if (remainingNanos <= 0) {
@@ -88,10 +97,15 @@ public final class RequestBody extends InputStream {
         break;
       }
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        TimeUnit.NANOSECONDS.timedWait(
+            this, stalled ? remainingNanos : Math.min(remainingNanos, STALL_NANOS));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("Interrupted while reading the request body");
+      }
+      if (!stalled && !complete && !buffer.isReadable()) {
+        stalled = true;
+        stallListener.run();
       }
     }
     if (failure != null) {

@@ -7,6 +7,7 @@ import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.stream.LoadBody;
 import io.yardmaster.ingest.stream.StreamLoadReply;
 import io.yardmaster.ingest.stream.StreamLoadRequest;
 import io.yardmaster.ingest.stream.StreamLoader;
@@ -16,8 +17,10 @@ import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.server.http.RequestBody;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -31,6 +34,20 @@ final class StreamLoadRoutes {
   private static final int ERROR_LOG_OVERHEAD = 256;
 
   private record ErrorLog(String database, String table, String user, String text) {}
+
+  private record HttpLoadBody(RequestBody body) implements LoadBody {
+    @Override
+    public InputStream openStream(Duration timeout, Runnable stallListener) {
+      body.setTimeout(timeout);
+      body.setStallListener(stallListener);
+      return body;
+    }
+
+    @Override
+    public long estimateLength() {
+      return body.estimateLength();
+    }
+  }
 
   private final StreamLoader loader;
   private final MetadataView metadata;
@@ -79,9 +96,7 @@ final class StreamLoadRoutes {
             table,
             identity.user(),
             call.headers(),
-            call.body(),
-            call.body()::estimateLength,
-            call.body()::setTimeout,
+            new HttpLoadBody(call.body()),
             image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
     return loader
         .runLoad(request)

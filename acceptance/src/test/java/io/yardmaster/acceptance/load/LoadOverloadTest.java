@@ -1,0 +1,75 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.testing.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends one coordinator with a small heap far more at once than fits into it. */
+class LoadOverloadTest {
+  private static final int SENDER_COUNT = 80;
+
+  private static TestCluster cluster;
+  private static CoordinatorClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .addCoordinatorJvmOption("-Xmx192m")
+            .start();
+    client = cluster.getClient(0);
+    client.executeSql("CREATE DATABASE d");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** Each body has only ids, so its size says little about that of its rows. */
+  @ParameterizedTest
+  @CsvSource({"narrow, 1, 200000", "wide, 900, 2500"})
+  void refusesExcessAsRetryableAndLoadsTheRestWhole(String table, int columnCount, int rowCount) {
+    client.executeSql(
+        "CREATE TABLE d.%s (id BIGINT%s) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 8"
+            .formatted(
+                table,
+                IntStream.range(0, columnCount)
+                    .mapToObj(index -> ", c" + index + " INT")
+                    .collect(Collectors.joining())));
+    String body =
+        IntStream.range(0, rowCount).mapToObj(id -> id + "\n").collect(Collectors.joining());
+
+    List<JsonNode> failures =
+        IntStream.range(0, SENDER_COUNT)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    SENDER_COUNT,
+                    _ -> client.sendStreamLoad("d", table, Map.of("columns", "id"), body)))
+            .filter(reply -> !reply.path("Status").asText().equals("Success"))
+            .toList();
+
+    assertThat(failures)
+        .hasSizeBetween(1, SENDER_COUNT - 1)
+        .allMatch(reply -> reply.path("Retryable").asBoolean());
+    assertThat(client.executeSql("SELECT count(*) FROM d." + table).getFirst().values())
+        .containsExactly(String.valueOf((SENDER_COUNT - failures.size()) * rowCount));
+    assertThat(client.fetchText("/metrics", Duration.ofMinutes(1)))
+        .contains("yardmaster_load_reserved_bytes 0.0");
+  }
+}

@@ -1,0 +1,18 @@
+package io.yardmaster.ingest.stream;
+
+import java.io.InputStream;
+import java.time.Duration;
+
+/** The body of a Stream Load, which may still be arriving. */
+public interface LoadBody {
+  /**
+   * Returns the bytes, as a stream that throws if they are truncated.
+   *
+   * @param timeout for the whole body
+   * @param stallListener runs within a read that has waited long for the sender
+   */
+  InputStream openStream(Duration timeout, Runnable stallListener);
+
+  /** Estimates the length in bytes from what has arrived so far. */
+  long estimateLength();
+}
