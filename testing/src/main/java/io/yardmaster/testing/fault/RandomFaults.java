@@ -8,7 +8,6 @@ import io.yardmaster.cli.cluster.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,8 +36,16 @@ public final class RandomFaults {
   private final Consumer<String> log;
   private final Set<Member> longLivedMembers = new HashSet<>();
 
-  /** Members that may still exit because of an earlier fault. */
-  private final Map<Member, FaultKind> damagedMembers = new HashMap<>();
+  private final ReplicaAudit audit;
+
+  /** Members whose current process may still exit because a write failed. */
+  private final Set<Member> fullDiskMembers = new HashSet<>();
+
+  /** Members that may refuse their data at any time until their disk is replaced. */
+  private final Set<Member> corruptedMembers = new HashSet<>();
+
+  /** Whether the current round has destroyed data. */
+  private boolean needsRepair;
 
   public RandomFaults(
       LocalCluster cluster,
@@ -49,6 +56,7 @@ public final class RandomFaults {
     this.cluster = cluster;
     this.network = network;
     this.injector = new FaultInjector(cluster);
+    this.audit = new ReplicaAudit(cluster.getNodes());
     this.kinds = List.copyOf(kinds);
     this.seeds = new SplittableRandom(seed);
     this.log = log;
@@ -81,7 +89,7 @@ public final class RandomFaults {
         });
     log.accept("Ending the faults");
     faults.forEach(Fault::close);
-    waitForRecovery(plan.values().stream().anyMatch(FaultKind::destroysData));
+    waitForRecovery();
   }
 
   private Map<Member, FaultKind> drawPlan(RandomGenerator random) {
@@ -135,21 +143,22 @@ public final class RandomFaults {
     };
   }
 
-  /**
-   * A full disk excuses the exit of one process, and corruption any exit until the disk is empty.
-   */
   private void recordDamage(FaultKind kind, Member member) {
-    switch (kind) {
-      case FILL_DISK -> damagedMembers.putIfAbsent(member, kind);
-      case CORRUPT_DISK -> damagedMembers.put(member, kind);
-      case WIPE_DISK -> damagedMembers.remove(member);
-      case KILL, SKEW_CLOCK, ROLL_BACK_DISK -> damagedMembers.remove(member, FaultKind.FILL_DISK);
-      default -> {}
+    needsRepair |= kind.destroysData();
+    if (kind == FaultKind.FILL_DISK) {
+      fullDiskMembers.add(member);
+    } else if (kind.endsProcess()) {
+      fullDiskMembers.remove(member);
+    }
+    if (kind == FaultKind.CORRUPT_DISK) {
+      corruptedMembers.add(member);
+    } else if (kind == FaultKind.WIPE_DISK) {
+      corruptedMembers.remove(member);
     }
   }
 
-  private void waitForRecovery(boolean needsRepair) {
-    ReplicaAudit audit = new ReplicaAudit(cluster.getNodes());
+  private void waitForRecovery() {
+    audit.raiseTargetVersions();
     Polling.waitUntilAbsent(
             RECOVERY_TIMEOUT,
             () -> {
@@ -163,20 +172,29 @@ public final class RandomFaults {
                   "The cluster has not recovered after %d s: %s"
                       .formatted(RECOVERY_TIMEOUT.toSeconds(), obstacle));
             });
+    needsRepair = false;
     log.accept("Recovered");
   }
 
   private void restartDamagedMembers() {
     for (Member member : cluster.getMembers()) {
       if (!cluster.getProcess(member).isRunning()) {
-        FaultKind damage = damagedMembers.remove(member);
-        if (damage == null) {
-          cluster.getProcess(member).requireRunning();
-        }
-        log.accept("Restarting %s, which exited after %s".formatted(member, damage));
-        (damage == FaultKind.CORRUPT_DISK ? injector.wipeDisk(member) : injector.killMember(member))
-            .close();
+        restartDamagedMember(member);
       }
+    }
+  }
+
+  /** A full disk comes first: a needless wipe could be the round's second loss of a disk. */
+  private void restartDamagedMember(Member member) {
+    if (fullDiskMembers.remove(member)) {
+      log.accept("Restarting %s, which exited after FILL_DISK".formatted(member));
+      injector.killMember(member).close();
+    } else if (corruptedMembers.contains(member)) {
+      log.accept("Wiping %s, which exited after CORRUPT_DISK".formatted(member));
+      recordDamage(FaultKind.WIPE_DISK, member);
+      injector.wipeDisk(member).close();
+    } else {
+      cluster.getProcess(member).requireRunning();
     }
   }
 

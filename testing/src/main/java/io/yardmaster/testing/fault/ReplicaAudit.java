@@ -64,6 +64,7 @@ public final class ReplicaAudit {
 
   private final List<NodeProbe> nodes;
   private final Map<Long, Long> targetVersions = new HashMap<>();
+  private boolean hasCurrentTargets;
 
   public ReplicaAudit(List<Member> nodes) {
     this(Collections2.transform(nodes, NodeProbe::new));
@@ -86,12 +87,21 @@ public final class ReplicaAudit {
         .map(finding -> new Violation(Violation.Kind.UNREPAIRED, finding));
   }
 
+  /**
+   * Begins the audit again at the next pass. No target falls, so a partition that has lost all its
+   * replicas since an earlier pass does not count as complete.
+   */
+  void raiseTargetVersions() {
+    hasCurrentTargets = false;
+  }
+
   /** Makes one pass, and describes the first problem that it meets. */
   Optional<String> findIncompleteTablet() {
     Polling.sleep(PASS_INTERVAL);
     try {
       List<Replica> replicas = listReplicas();
-      if (targetVersions.isEmpty()) {
+      if (!hasCurrentTargets) {
+        hasCurrentTargets = true;
         replicas.forEach(
             replica ->
                 targetVersions.merge(
