@@ -140,9 +140,9 @@ final class RaftRequestHandler implements AutoCloseable {
     if (!request.getPreVote()) {
       return node.handleRequestVoteRequest(request);
     }
-    return preVoteArbiter.isOutranked(request)
-        ? createVoteResponse(false)
-        : node.handlePreVoteRequest(request);
+    return preVoteArbiter
+        .tryAnswer(request, node::handlePreVoteRequest)
+        .orElseGet(() -> createVoteResponse(false));
   }
 
   private RequestVoteResponse createVoteResponse(boolean granted) {

@@ -69,15 +69,21 @@ final class RaftRequestSender {
           invocation.fail(
               new YardmasterException(
                   ErrorCode.UNAVAILABLE, "A recovering member is no candidate"));
-      case RequestVoteRequest request when request.getPreVote() ->
-          preVoteArbiter.trackPreVote(
-              request, () -> invocation.send(RaftMethod.REQUEST_VOTE, request));
+      case RequestVoteRequest request when request.getPreVote() -> sendPreVote(invocation, request);
       case RequestVoteRequest request -> invocation.send(RaftMethod.REQUEST_VOTE, request);
       case TimeoutNowRequest request -> invocation.send(RaftMethod.TIMEOUT_NOW, request);
       case ReadIndexRequest request -> invocation.send(RaftMethod.READ_INDEX, request);
       case GetFileRequest request -> invocation.send(RaftMethod.GET_FILE, request);
       case InstallSnapshotRequest request -> sendIntactSnapshot(invocation, request);
       default -> throw new IllegalArgumentException("Unexpected request " + message.getClass());
+    }
+  }
+
+  private void sendPreVote(Invocation invocation, RequestVoteRequest request) {
+    if (!preVoteArbiter.trySend(request, () -> invocation.send(RaftMethod.REQUEST_VOTE, request))) {
+      invocation.fail(
+          new YardmasterException(
+              ErrorCode.UNAVAILABLE, "This member yields to another candidate"));
     }
   }
 

@@ -69,7 +69,7 @@ class JournalBenchmark {
   @Test
   void printElectionsUnderStalls() throws Exception {
     findLeader();
-    long firstTerm = Long.parseLong(sendCommand(ADDRESSES.getFirst(), "term"));
+    long firstTerm = readTerm();
     Stopwatch stopwatch = Stopwatch.createStarted();
     List<Callable<Void>> stallers =
         ADDRESSES.stream()
@@ -91,9 +91,7 @@ class JournalBenchmark {
         staller.get();
       }
     }
-    System.out.println(
-        "terms under stalls: "
-            + (Long.parseLong(sendCommand(ADDRESSES.getFirst(), "term")) - firstTerm));
+    System.out.println("terms under stalls: " + (readTerm() - firstTerm));
   }
 
   @Test
@@ -107,12 +105,14 @@ class JournalBenchmark {
       System.out.println("follower barrier: " + sendCommand(getOtherAddress(leader), "read 1"));
     }
     for (String signal : List.of("KILL", "STOP")) {
+      long firstTerm = readTerm();
       long[] stallMillis = new long[FAILOVER_COUNT];
       for (int i = 0; i < FAILOVER_COUNT; i++) {
         stallMillis[i] = measureFailover(signal).toMillis();
       }
       Arrays.sort(stallMillis);
       System.out.println("stall after " + signal + ", ms: " + Arrays.toString(stallMillis));
+      System.out.println("terms for these failovers: " + (readTerm() - firstTerm));
     }
   }
 
@@ -135,6 +135,10 @@ class JournalBenchmark {
       startProcess(leader);
     }
     return stall;
+  }
+
+  private long readTerm() throws IOException {
+    return Long.parseLong(sendCommand(ADDRESSES.getFirst(), "term"));
   }
 
   private String findLeader() throws IOException {

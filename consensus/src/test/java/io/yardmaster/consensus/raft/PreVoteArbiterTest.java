@@ -3,6 +3,7 @@ package io.yardmaster.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -13,26 +14,49 @@ class PreVoteArbiterTest {
 
   @Test
   void refusesCrossingPreVoteOnlyIfItsLogOrElseItsIdIsLower() {
-    arbiter.trackPreVote(createPreVote("b", "a", 5), CompletableFuture::new);
-    arbiter.trackPreVote(createPreVote("b", "c", 5), CompletableFuture::new);
+    assertThat(trySendTo("a")).isTrue();
+    assertThat(trySendTo("c")).isTrue();
 
-    assertThat(arbiter.isOutranked(createPreVote("a", "b", 5))).isTrue();
-    assertThat(arbiter.isOutranked(createPreVote("a", "b", 6))).isFalse();
-    assertThat(arbiter.isOutranked(createPreVote("c", "b", 5))).isFalse();
-    assertThat(arbiter.isOutranked(createPreVote("c", "b", 4))).isTrue();
+    assertThat(tryGrant("a", 5)).isFalse();
+    assertThat(tryGrant("a", 6)).isTrue();
+    assertThat(tryGrant("c", 5)).isTrue();
+    assertThat(tryGrant("c", 4)).isFalse();
   }
 
   @Test
-  void yieldsToMemberThatItCannotReach() {
-    arbiter.trackPreVote(createPreVote("b", "a", 5), CompletableFuture::new);
+  void grantsPreVoteOfMemberThatItCannotReach() {
+    assertThat(trySendTo("a")).isTrue();
     ticker.advanceTime(Duration.ofSeconds(1));
-    arbiter.trackPreVote(createPreVote("b", "a", 5), CompletableFuture::new);
+    assertThat(trySendTo("a")).isTrue();
 
-    assertThat(arbiter.isOutranked(createPreVote("a", "b", 5))).isFalse();
+    assertThat(tryGrant("a", 5)).isTrue();
+  }
+
+  @Test
+  void yieldsOncePerTermToMemberThatNeverWins() {
+    assertThat(tryGrant("a", 5)).isTrue();
+    assertThat(trySendTo("a")).isFalse();
+
+    ticker.advanceTime(Duration.ofSeconds(1));
+    assertThat(tryGrant("a", 5)).isTrue();
+    assertThat(trySendTo("a")).isTrue();
+  }
+
+  private boolean trySendTo(String addressee) {
+    return arbiter.trySend(createPreVote("b", addressee, 5), CompletableFuture::new);
+  }
+
+  private boolean tryGrant(String sender, long lastIndex) {
+    return arbiter
+        .tryAnswer(
+            createPreVote(sender, "b", lastIndex),
+            _ -> RequestVoteResponse.newBuilder().setGranted(true).buildPartial())
+        .isPresent();
   }
 
   private static RequestVoteRequest createPreVote(String sender, String addressee, long lastIndex) {
     return RequestVoteRequest.newBuilder()
+        .setTerm(2)
         .setServerId(sender)
         .setPeerId(addressee)
         .setLastLogIndex(lastIndex)
