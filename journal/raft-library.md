@@ -37,7 +37,8 @@ each, `JournalBenchmark` on the same VM under other load:
 The first change removes the worst case and the second most of the time after a crash. The library's low median for a
 pause is probably an artefact: each pause followed the previous election closely, and so met the timer in the same phase.
 `ElectionTimer` relies on the library fixing its periods at start and reading the tolerance at each check. Check that at
-each upgrade; only speed depends on it.
+each upgrade; only speed depends on it. [failover-time.md](failover-time.md) has the later changes, and
+[library-assumptions.md](library-assumptions.md) what a second reading found.
 
 ## Elections on a starved machine
 

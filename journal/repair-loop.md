@@ -43,6 +43,22 @@ The cost is three small reads per step, about 15 per new replica, which is negli
 - **Clone timeouts.** No reply reveals a node's clone bandwidth, so any fixed timeout is too short for some setting. It
   starts from the replica's size and doubles after each `TIMEOUT`.
 
+## One repair per tablet stalled loads
+
+A move's clone can take minutes, and waits for a slot before that. If one voter missed a load meanwhile and another voter the next,
+only one had no gap, and the partition stood still until the clone ended. Random seeds never showed it, because they only require
+convergence within three minutes. `RepairUnderLoadTest` does.
+
+| Option | Verdict |
+|---|---|
+| Abandon the clone | Throws away gigabytes for a gap of one version, and under steady faults no move would end. |
+| Several full repairs per tablet | Two planners would propose replica changes against each other. |
+| **A second loop that only publishes and clones to voters** | Chosen: `VoterCatchUp`. It also serves tablets that find all repair slots taken. |
+
+A second suspicion was wrong. A pre-commit that only one surviving voter has staged delays the replacement of a dead voter until it
+commits or aborts, but loads go on with the two live voters. We left that: the dead voter has the only other copy, and may return.
+A second failure in that time does stop the tablet's loads.
+
 ## Handing over when the master is cut off from the nodes
 
 A master that transfers leadership whenever most nodes are silent would pass it round in circles during a real outage of

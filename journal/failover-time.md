@@ -1,0 +1,67 @@
+# Where the time of a failover goes
+
+## Problem
+
+After a master was killed, loads stalled for 0.27-0.78 s on 30 nodes and 1.39 s on 300. Under CPU starvation masters changed
+without a fault, and one stall lasted 12 s. We listed every timer and retry between the last heartbeat and the next visible load,
+and logged class loading through a failover.
+
+## Elections that could not end
+
+Two causes each left a test cluster without a master for the whole 40 s of a test. Either would explain the 12 s stall, and so
+would the cold code below. That run's logs were not examined, so we do not know which it was.
+
+1. Votes ran on virtual threads, behind all client sessions.
+2. A candidate gave up after 300-500 ms, because we had shortened the library's one timer setting in order to notice a dead leader
+   sooner. A vote took six fsyncs in a row: three writes of the member file, each with a rename.
+
+The candidate now has the whole `election_timeout`, and a random addition that grows with each failed election. The member file is
+overwritten within its first sector, which makes three synchronous writes without a rename.
+
+## Noticing the fault
+
+The follower's check now has its own period, 50-150 ms. A member also adds its own latest stall to the timeout: after a pause of
+the whole machine, each used to find the others silent. `JournalBenchmark`, one run each, on an 8-core VM with a load average of
+30 to 50:
+
+| | Killed: median (worst) of ten | Paused | New terms in a minute of random stalls |
+|---|---|---|---|
+| Before | 447 (953) ms | 968 (1,206) ms | 3 |
+| Short period; of two crossing pre-votes only one is granted | 559 (844) ms | 905 (1,370) ms | 0 |
+| And no pre-vote just after granting one | 410 (616) ms | 897 (983) ms | 0 |
+
+The short period makes both followers stand at nearly the same time, and the longer candidate timer makes a split vote cost more.
+We first thought that only crossing requests needed a tie-break. Then two of six cluster runs were without a leader for over a
+second, probably because a slow member had not yet read its granted pre-vote when the other's request arrived. With both rules,
+20 failovers took 20 terms.
+
+## From the election to the first load
+
+| Cost | Grows with | Change |
+|---|---|---|
+| Two new connections per node | nodes | `ConnectionWarmer` keeps them open on every coordinator. |
+| Commits that arrived before `BeginEpoch` had committed were refused, and backed off. | | The master holds them. |
+| Publishes overtook the first heartbeat, got `FUTURE_EPOCH` and backed off for up to 320 ms. After 600 ms each of their tablets was checked for repair. | nodes, loads | `OrderGate` holds a node's orders until its heartbeat has ended. |
+| A healthy follower failed its peers' probes while it knew no leader. Their forwarded loads were then written twice, and the label conflicts aborted whole groups. | loads | The probe waits for the election. |
+| About 280 classes and lambdas were loaded one after another, most on the master's loop. | CPU contention | `MasterWarmUp` |
+
+The first four were not measured one by one. Reports were a wrong guess: only their envelope is decoded on an I/O thread, and one
+background thread compares them. Nothing on the loop scans the tablets at the start of a term.
+
+### Cold code
+
+A coordinator that has never been master has never run the master's code. Preloading classes would not link its lambdas, which
+are about half of them. So each coordinator commits 250 loads through a master with stub nodes and a stub journal when it starts.
+
+One kill per run, alternating, with 6 nodes on an 8-core VM at a load average of 46 to 87:
+
+| | From `BeginEpoch` to the last first heartbeat, ms | Longest stall, ms |
+|---|---|---|
+| Before all changes | not logged | 1,886; 887; 3,576 |
+| Without the warm-up | 456; 1,646; 4,806 | 1,767; 5,201; 9,042 |
+| With it | 156; 845; 150 | 1,970; 2,127; 1,436 |
+
+These runs precede the second pre-vote rule, and the machine's load varied too much to rank the first and last rows. They do show
+that cold code alone can cost seconds under starvation. The middle row may also be worse than the first for a reason: with
+`OrderGate`, the cold heartbeat and publish paths run in sequence. One further run with the warm-up, at a load average of 35,
+stalled for 377 ms. The Raft library's leader code and the report path are still cold.
