@@ -57,3 +57,7 @@ On two cores the check once reported that two nodes had changed when the old mas
 while the *new* master could still reach them, and a rebalancing move changes exactly two nodes. We did not capture the
 change itself, so that cause is inferred. The check now holds back the other coordinators' traffic during the comparison.
 The comparison is the same, and any change can now only be the old master's.
+
+A clone that had already started could still outlast the fixed wait of 2 s. Nodes do not list their running clones, and
+blocking the traffic between them would also block a wrongly accepted clone order. So the check waits until the new master
+counts none. A wrong count could raise a false alarm, but cannot hide a change.

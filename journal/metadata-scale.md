@@ -6,7 +6,7 @@ G9 allows 500 MB of heap per million tablets, and requires that heap and failove
 labels. G6 allows 10 ms of CPU per 10,000 reported replicas, decoding included. A cluster that is large enough to show
 these costs does not fit one small machine, so three benchmarks drive the real state machine without Raft and nodes.
 
-All figures come from an 8-core VM at a load average of 50 to 90. Times are the measured thread's CPU time, without the
+Except in the last section, all figures come from an 8-core VM at a load average of 50 to 90. Times are the measured thread's CPU time, without the
 collector's. Elapsed times were up to 12 times longer. Shared caches inflate CPU time too; there is no run on an idle machine.
 
 ```sh
@@ -70,6 +70,40 @@ filters and indexes in a cache of 128 MiB bound that, and their cost is within t
 labels the filters outgrow the cache, and a look-up reads a filter block per level from the page cache or the disk. That
 is not measured.
 
-A failover restores nothing, since followers have applied the journal. A *process restart* does depend on the labels,
-outside the figures above: the journal verifies the checksum of every snapshot file before it loads one. Reading the
-2.9 GB through `cksum` took 4.3 s.
+## Restart and failover
+
+A failover restores nothing, since followers have applied the journal. A restart did depend on the labels, because the
+journal verified the checksum of every snapshot file before it loaded one.
+
+| Option | Verdict |
+|---|---|
+| Rely on RocksDB's block checksums alone | Damage in old labels would stay unnoticed until a compaction, and then fail every start. Not built. |
+| Skip the checksums if the watermark is of this boot | Still slow after a reboot, when the files are not even cached. Not built. |
+| Verify in parallel | Divides the time by the cores or by the disk's queue depth, and still grows. Not built. |
+| **Verify the table files after the start** | Chosen, for an index above 64 MiB. |
+
+That is safe because a read of a damaged block fails instead of answering. `RocksDbStoreDamageTest` checks the assumption: of
+1,000 flipped bits across a table file, none caused a wrong or missing value. Damage that the background pass finds stops the
+process. Any fatal error leaves a marker that makes the next start verify everything first, since replay could otherwise meet
+the damage before the checksum at every start. The cost is one more restart when a large index is damaged.
+
+`StoredLabelsBenchmark` kills the master of three real coordinators, and times the next load on a survivor, and then on the
+restarted process. Five rounds each, on an idle 8-core VM, with the files in the page cache:
+
+```sh
+bin/mvn -pl benchmark -am test-compile
+java -Dyardmaster.lib=distribution/target/lib -cp 'benchmark/target/test-classes:distribution/target/lib/*' \
+  io.yardmaster.benchmark.fault.StoredLabelsBenchmark 50000000
+```
+
+| Stored labels | Failover, ms | Restart, s | Heap, MB | Resident memory, MB |
+|---|---|---|---|---|
+| Under 1,000 | 248 to 447, median 297 | 2.9 to 3.6, median 3.48 | 31 to 33 | 335 to 352 |
+| 50 million, verified before the start | 256 to 326, median 297 | 3.9 to 4.4, median 4.27 | 27 to 34 | 421 to 456 |
+| 50 million, **verified after it** | 240 to 311, median 296 | 3.4 to 3.9, median 3.54 | 25 to 32 | 373 to 420 |
+
+The gain here is 0.7 s. We had expected 4 s, from `cksum` on an overloaded machine. After a reboot the gain is the time to
+read 2.8 GB from the disk, which we did not measure.
+
+Reading this code also turned up an endless loop. A leader replaced a damaged snapshot with a new one, which linked the same
+damaged table file. It now stops if the replacement is damaged too.

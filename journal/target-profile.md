@@ -13,3 +13,80 @@ writes in the page cache.
 
 The smallest cluster for them has 20 machines of 8 cores: three coordinators, the driver, and 16 for the nodes. On `customer`
 the nodes use 8 cores at a fifth of this traffic, and each needs up to 80 MiB of a machine's 8 GiB disk.
+
+## Before the cluster
+
+We looked for what grows with nodes times tablets, on the real state machine in one process, with a million tablets.
+
+| Work | CPU time | Verdict |
+|---|---|---|
+| Registering 1,000 restarted nodes, each compared with all others | 107 to 153 ms in all | Quadratic, and harmless |
+| One survey, every 3 s, off the event loop | 175 ms once warm | 6% of a core |
+| A node that returns with an empty disk, on the apply thread | 39 to 65 ms | Rare |
+| Replaying the creation of a table with 48,000 tablets | 46 to 105 ms | Rare |
+
+The driver was the part that did not scale. It preloaded with two requests at a time on 8 cores, audited one node after
+another, and could compute a stall only for faults that it had injected itself.
+
+## Set-up
+
+Commit `081d052`, default settings, on AMD EPYC VMs. Each coordinator had a heap of 8 GiB, and each storage machine ran 62 or
+63 nodes. The machines were connected through tunnels, with a round trip of 1.8 to 2.4 ms, which cost about a core on each
+coordinator. Their speed varies, and each figure is from one run. The commands are in
+[docs/fault-testing.md](../docs/fault-testing.md#on-several-machines).
+
+Creating the million tablets took 10 s, and preloading 56 million rows 48 s.
+
+## One master
+
+Three runs of 90 s in a row, seed 41. The master was killed, or paused, for 25 s from the 21st second.
+
+| | Load p50, p99 ms | Query p50, p99 ms | Slowest load of the failover, ms | Longest stall, ms | Highest rowset count |
+|---|---|---|---|---|---|
+| Steady | 65, 318 | 20, 61 | | 71 | 592 |
+| Master killed | 74, **2,207** | 23, 276 | 1,341 | 1,543 | 999 |
+| Master paused | 75, **2,581** | 25, 557 | 1,857 | **2,345** | 1,132 |
+
+All 910,445 answers were verified. The master used 2.4 cores, the followers 1.5 each and the nodes 41. The master had 6,900
+descriptors open, so the common limit of 1,024 or 4,096 is too low. A new master had reached all nodes 0.3 s after its
+election, and no collector pause exceeded 40 ms.
+
+**The miss was not the failover.** No load around it was as slow as the longest stall, so that stall lay elsewhere. About
+50 s later the new master began to rebalance, and moved replicas of hot partitions. Within one second the highest rowset count
+rose from 93 to 999, and the version budget held those tables to a version every 4 s for the rest of the run.
+
+The cause is in rule C2. A new replica holds version 1, so its gap starts at 2, and no merged rowset that starts at 1 can fill
+it. While the source retains version 2, for the partition's first ten minutes, a clone therefore copies up to one rowset per
+version. Eight tablets with 1,000 versions each are two minutes of the destination's compaction.
+
+After the kill, 50 of 270,000 queries got no answer until Connector/J's socket timeout of 120 s. The run's connection failures
+equal the killed coordinator's 1,666 connections, so these were among them, and we infer that their resets were lost. A client
+needs a socket timeout.
+
+## Power loss
+
+One run of 240 s with the same traffic, on 180,000 further tablets, seed 42. A power cut killed all processes of a machine
+and dropped their unsynced writes. For the second cut we also deleted the watermarks, as a reboot does. For the first we kept
+it, so that the restarted coordinator would have noticed any acknowledged entry missing from its disk. It found none missing.
+
+| Power cut | Restarted after | Effect |
+|---|---|---|
+| The master | 8 s | Load p99 of 1.6 s for one second |
+| All three coordinators | 3 s | A stall of 10 s, and normal latency after 25 s. No operator action. |
+| One storage machine, with 63 nodes | 5 s | No refusal, and no change in p50 |
+| All 16 storage machines | 3 s | Nearly everything was refused for 15 s. The slowest load took 51 s. |
+
+All 79,431 loads became visible, and all 736,258 answers were verified: nothing was lost or duplicated. Afterwards every one
+of the 3.5 million replicas was at its partition's version, with the same rows as the other two. That audit took 129 s.
+
+## Placement groups
+
+Separate databases of 180,000 tablets on the same 1,000 nodes, with the same traffic for 60 s, seed 43.
+
+| `placement_group_size` | Load p50, p99 ms | Query p50, p99 ms | Cores of nodes, of coordinators | Highest rowset count |
+|---|---|---|---|---|
+| 8, the default | 82, 662 | 26, 69 | 36, 5.9 | 276 to 357 |
+| 2 | 131, 307 | 43, 127 | 62, 7.1 | 87 to 104 |
+
+Small groups spread a hot partition's compaction, which halves the load p99. They cost 70% more CPU on the nodes, and raise
+the other three latencies by 60 to 85%.
