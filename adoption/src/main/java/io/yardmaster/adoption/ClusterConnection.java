@@ -18,9 +18,9 @@ import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.BeginExportReply;
 import io.yardmaster.master.proto.BeginExportRequest;
 import io.yardmaster.master.proto.ExportImageRequest;
-import io.yardmaster.master.proto.ExportLabelsReply;
 import io.yardmaster.master.proto.ExportLabelsRequest;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -93,14 +93,15 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   /** Returns labels of the image that {@link #fetchImage} has just returned. */
-  ExportLabelsReply fetchLabels(MetadataImage image, long databaseId, String previousLabel) {
+  List<ExportedLabel> fetchLabels(MetadataImage image, long databaseId, String previousLabel) {
     return callOnce(
-        ExportService.READ_LABELS,
-        ExportLabelsRequest.newBuilder()
-            .setJournalIndex(image.journalIndex())
-            .setDatabaseId(databaseId)
-            .setPreviousLabel(previousLabel)
-            .build());
+            ExportService.READ_LABELS,
+            ExportLabelsRequest.newBuilder()
+                .setJournalIndex(image.journalIndex())
+                .setDatabaseId(databaseId)
+                .setPreviousLabel(previousLabel)
+                .build())
+        .getLabelsList();
   }
 
   /** Journals an idempotent record through the master. A refusal throws. */

@@ -4,10 +4,11 @@ import io.yardmaster.adoption.manifest.ManifestWriter;
 import io.yardmaster.adoption.tier.Progress;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.proto.ExportLabelsReply;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ExportedLabel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Writes the metadata of a running cluster, at one journal index, as a manifest. */
 public record Exporter(ClusterConnection cluster, Progress progress) {
@@ -26,13 +27,13 @@ public record Exporter(ClusterConnection cluster, Progress progress) {
       progress.printStep("Exporting the labels");
       long labelCount = 0;
       for (long databaseId : image.catalog().databases().keySet()) {
-        ExportLabelsReply page = ExportLabelsReply.getDefaultInstance();
-        do {
-          page = cluster.fetchLabels(image, databaseId, page.getLastLabel());
-          writer.writeLabels(page.getLabelsList());
-          labelCount += page.getLabelsCount();
+        List<ExportedLabel> page = cluster.fetchLabels(image, databaseId, "");
+        while (!page.isEmpty()) {
+          writer.writeLabels(page);
+          labelCount += page.size();
           progress.printUpdate("  %,d labels", labelCount);
-        } while (!page.getLastLabel().isEmpty());
+          page = cluster.fetchLabels(image, databaseId, page.getLast().getLabel());
+        }
       }
       writer.commitFile();
       progress.printStep(

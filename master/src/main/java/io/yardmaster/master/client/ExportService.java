@@ -12,8 +12,6 @@ import io.yardmaster.master.proto.ExportLabelsReply;
 import io.yardmaster.master.proto.ExportLabelsRequest;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
-import io.yardmaster.metadata.proto.LabelStatus;
-import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.PeerServer;
@@ -99,23 +97,13 @@ public final class ExportService {
   private ExportLabelsReply readLabels(ExportLabelsRequest request) {
     History history =
         metadata.stateMachine().getHistory(getExport(request.getJournalIndex()).image());
-    ExportLabelsReply.Builder reply = ExportLabelsReply.newBuilder();
-    for (LabelStatus label :
-        history
-            .streamLabelsAfter(request.getDatabaseId(), request.getPreviousLabel())
-            .limit(LABELS_PER_REPLY)
-            .toList()) {
-      reply.setLastLabel(label.getLabel());
-      if (label.getState() != TransactionState.ABORTED) {
-        reply
-            .addLabelsBuilder()
-            .setDatabaseId(request.getDatabaseId())
-            .setLabel(label.getLabel())
-            .setTxnId(label.getTxnId())
-            .setTableId(history.getTransaction(label.getTxnId()).getTableId());
-      }
-    }
-    return reply.build();
+    return ExportLabelsReply.newBuilder()
+        .addAllLabels(
+            history
+                .streamLabelsAfter(request.getDatabaseId(), request.getPreviousLabel())
+                .limit(LABELS_PER_REPLY)
+                .toList())
+        .build();
   }
 
   private synchronized Export getExport(long journalIndex) {

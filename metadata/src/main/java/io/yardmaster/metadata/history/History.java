@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
@@ -54,13 +55,27 @@ public record History(VersionedStore store, MetadataImage image) {
   /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
   public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
     ByteString prefixKey = createLabelKey(databaseId, prefix);
-    return scanLabels(prefixKey, prefixKey);
+    return store.scanPrefix(prefixKey, prefixKey, LabelStatus.parser()).map(this::addState);
   }
 
-  /** Returns the labels above {@code previousLabel}, lazily and in byte order. */
-  public Stream<LabelStatus> streamLabelsAfter(long databaseId, String previousLabel) {
+  /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
+  public Stream<ExportedLabel> streamLabelsAfter(long databaseId, String previousLabel) {
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
-    return scanLabels(createLabelKey(databaseId, ""), startKey);
+    return store
+        .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
+        .mapMulti(
+            (label, output) -> {
+              TransactionStatus status = getTransaction(label.getTxnId());
+              if (status.getState() != TransactionState.ABORTED) {
+                output.accept(
+                    ExportedLabel.newBuilder()
+                        .setDatabaseId(databaseId)
+                        .setTableId(status.getTableId())
+                        .setTxnId(label.getTxnId())
+                        .setLabel(label.getLabel())
+                        .build());
+              }
+            });
   }
 
   public void putLabel(long databaseId, LoadLabel label, long txnId) {
@@ -109,10 +124,6 @@ public record History(VersionedStore store, MetadataImage image) {
 
   public static ByteString hashImageChunk(ByteString chunk) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(chunk.asReadOnlyByteBuffer()).asBytes());
-  }
-
-  private Stream<LabelStatus> scanLabels(ByteString prefixKey, ByteString startKey) {
-    return store.scanPrefix(prefixKey, startKey, LabelStatus.parser()).map(this::addState);
   }
 
   private LabelStatus addState(LabelStatus label) {

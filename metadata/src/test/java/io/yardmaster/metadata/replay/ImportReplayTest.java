@@ -8,6 +8,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ExportedLabels;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -121,7 +122,7 @@ class ImportReplayTest extends ReplayTestBase {
     IntStream.range(100, 2_600).forEach(txnId -> importLabel("b" + txnId, txnId));
 
     assertThat(pinnedHistory.streamLabelsAfter(databaseId, "a"))
-        .extracting(LabelStatus::getLabel)
+        .extracting(ExportedLabel::getLabel)
         .containsExactly("z");
   }
 
