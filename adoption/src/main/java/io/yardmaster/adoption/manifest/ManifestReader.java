@@ -12,6 +12,7 @@ import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
 import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -23,6 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.ObjLongConsumer;
 
 /** Reads and validates a manifest in one pass: its image, and then its labels, which it streams. */
@@ -68,13 +72,16 @@ public final class ManifestReader implements Closeable {
   /** Passes the labels to {@code consumer} in batches, with the number that were read so far. */
   public void readLabels(ObjLongConsumer<List<ExportedLabel>> consumer) {
     long labelCount = 0;
-    while (true) {
-      List<ExportedLabel> labels = addLocationToErrors(this::decodeLabels);
-      if (labels.isEmpty()) {
-        return;
+    List<ExportedLabel> labels = addLocationToErrors(this::decodeLabels);
+    // The next batch is parsed while the consumer waits for the journal.
+    try (ExecutorService parser = Executors.newSingleThreadExecutor()) {
+      while (!labels.isEmpty()) {
+        CompletableFuture<List<ExportedLabel>> nextLabels =
+            CompletableFuture.supplyAsync(() -> addLocationToErrors(this::decodeLabels), parser);
+        labelCount += labels.size();
+        consumer.accept(labels, labelCount);
+        labels = Futures.await(nextLabels);
       }
-      labelCount += labels.size();
-      consumer.accept(labels, labelCount);
     }
   }
 
