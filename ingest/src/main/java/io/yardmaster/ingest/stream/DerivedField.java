@@ -11,6 +11,7 @@ import io.yardmaster.ingest.row.RowSelection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value that the header {@code columns} computes. In SQL a failed cast is NULL, which would let
@@ -21,10 +22,11 @@ final class DerivedField {
       ImmutableSet.of("cast", "str_to_date");
 
   /** Within these functions the client handles bad values itself. */
-  private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
-      ImmutableSet.of("case", "if", "coalesce", "ifnull", "nullif", "and", "or");
+private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
+      ImmutableSet.of("case", "if", "nullif", "and", "or");
 
-  private record Conversion(Evaluator text, Evaluator value) {}
+  /** {@code outcome} is the outermost COALESCE around {@code value}, which may replace its NULL. */
+  private record Conversion(Evaluator text, Evaluator value, Evaluator outcome) {}
 
   private final String name;
   private final Evaluator evaluator;
@@ -34,7 +36,7 @@ final class DerivedField {
     this.name = name;
     evaluator = compiler.apply(expression);
     if (strict) {
-      collectConversions(expression, compiler);
+      collectConversions(expression, null, compiler);
     }
   }
 
@@ -50,8 +52,10 @@ final class DerivedField {
       Conversion conversion, Batch rows, Vector values, RowSelection selection) {
     Vector texts = conversion.text().evaluate(rows);
     Vector converted = conversion.value().evaluate(rows);
+    Vector outcomes = conversion.outcome().evaluate(rows);
     for (int row = 0; row < values.size(); row++) {
-      if (values.isNull(row) && converted.isNull(row) && texts.getStringLength(row) > 0) {
+      boolean isUnhandled = converted.isNull(row) && outcomes.isNull(row) && values.isNull(row);
+      if (isUnhandled && texts.getStringLength(row) > 0) {
         selection.rejectRow(
             row,
             "the expression for column %s cannot convert the value '%s' to %s"
@@ -63,14 +67,19 @@ final class DerivedField {
     }
   }
 
-  private void collectConversions(Expr expression, Function<Expr, Evaluator> compiler) {
+  private void collectConversions(
+      Expr expression, @Nullable Expr coalesce, Function<Expr, Evaluator> compiler) {
     if (expression instanceof Expr.Call call && !CONDITIONAL_FUNCTIONS.contains(call.function())) {
       if (PARSING_FUNCTIONS.contains(call.function())
           && Types.isString(call.arguments().getFirst().type())) {
         conversions.add(
-            new Conversion(compiler.apply(call.arguments().getFirst()), compiler.apply(call)));
+            new Conversion(
+                compiler.apply(call.arguments().getFirst()),
+                compiler.apply(call),
+                compiler.apply(coalesce == null ? call : coalesce)));
       }
-      call.arguments().forEach(argument -> collectConversions(argument, compiler));
+      Expr outermost = coalesce == null && call.function().equals("coalesce") ? call : coalesce;
+      call.arguments().forEach(argument -> collectConversions(argument, outermost, compiler));
     }
   }
 }
