@@ -78,8 +78,9 @@ class StreamLoadTest {
         "column weight cannot convert the value 'heavy'",
         "1,heavy",
         "columns:id,grams,weight=grams/1000");
-    assertFails("cannot convert the value 'soon'", "1,soon", "columns:id,day,weight=year(date(day))");
-assertFails("unknown column wieght", "1,2", "columns:id,grams,wieght=grams");
+    assertFails(
+        "cannot convert the value 'soon'", "1,soon", "columns:id,day,weight=year(date(day))");
+    assertFails("unknown column wieght", "1,2", "columns:id,grams,wieght=grams");
     assertFails("The header negative is not supported", "1,a,1", "negative:true");
     assertThat(reader.fetchLoadState(database, "a")).isEqualTo("UNKNOWN");
 

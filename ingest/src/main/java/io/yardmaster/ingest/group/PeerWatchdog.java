@@ -5,10 +5,12 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices a paused or cut-off coordinator without the master, which may be that very coordinator. A
  * forward can rightly wait for its group, so silence only starts a probe, and the probe decides.
- * Thread-safe.
+ * Thread-safe without a lock, since event loops share it with thousands of virtual threads.
  */
 final class PeerWatchdog {
   static final RpcMethod<Probe, Probe> PROBE =
@@ -32,11 +34,12 @@ final class PeerWatchdog {
   private final String address;
 
   /** Fails each unanswered forward, by its number. */
-  private final Map<Long, Consumer<Throwable>> pendingForwards = new LinkedHashMap<>();
+  private final ConcurrentNavigableMap<Long, Consumer<Throwable>> pendingForwards =
+      new ConcurrentSkipListMap<>();
 
-  private long nextForwardNumber;
-  private boolean checking;
-  private boolean healthy = true;
+  private final AtomicLong nextForwardNumber = new AtomicLong();
+  private final AtomicBoolean checking = new AtomicBoolean();
+  private volatile boolean healthy = true;
 
   PeerWatchdog(TransactionContext context, String address) {
     this.context = context;
@@ -44,7 +47,7 @@ final class PeerWatchdog {
   }
 
   /** Returns false from a failed probe until one succeeds, and keeps probes going meanwhile. */
-  synchronized boolean checkHealth() {
+  boolean checkHealth() {
     if (!healthy) {
       scheduleCheck();
     }
@@ -54,31 +57,21 @@ final class PeerWatchdog {
   /** Returns a copy of {@code reply} that times out early if a probe fails. */
   <T> CompletableFuture<T> watchForward(CompletableFuture<T> reply) {
     CompletableFuture<T> watched = reply.copy();
-    long forwardNumber = addForward(watched::completeExceptionally);
-    return watched.whenComplete((_, _) -> removeForward(forwardNumber));
-  }
-
-  private synchronized long addForward(Consumer<Throwable> failureHandler) {
-    pendingForwards.put(nextForwardNumber, failureHandler);
-    nextForwardNumber++;
+    long forwardNumber = nextForwardNumber.getAndIncrement();
+    pendingForwards.put(forwardNumber, watched::completeExceptionally);
     scheduleCheck();
-    return nextForwardNumber - 1;
+    return watched.whenComplete((_, _) -> pendingForwards.remove(forwardNumber));
   }
 
-  private synchronized void removeForward(long forwardNumber) {
-    pendingForwards.remove(forwardNumber);
-  }
-
-  private synchronized void scheduleCheck() {
-    if (!checking) {
-      checking = true;
-      long firstLaterNumber = nextForwardNumber;
+  private void scheduleCheck() {
+    if (checking.compareAndSet(false, true)) {
+      long firstLaterNumber = nextForwardNumber.get();
       context.loop().schedule(CHECK_INTERVAL, () -> checkPeer(firstLaterNumber));
     }
   }
 
   private void checkPeer(long firstLaterNumber) {
-    if (needsProbe(firstLaterNumber)) {
+    if (!healthy || pendingForwards.lowerKey(firstLaterNumber) != null) {
       context
           .cluster()
           .peerClient()
@@ -89,24 +82,17 @@ final class PeerWatchdog {
     }
   }
 
-  private synchronized boolean needsProbe(long firstLaterNumber) {
-    return !healthy
-        || (!pendingForwards.isEmpty()
-            && pendingForwards.keySet().iterator().next() < firstLaterNumber);
-  }
-
   private void finishCheck(boolean peerHealthy) {
-    List<Consumer<Throwable>> abandoned;
-    synchronized (this) {
-      if (healthy && !peerHealthy) {
-        logger.info("The coordinator at {} failed a probe; its tables' loads commit here", address);
-      }
-      healthy = peerHealthy;
-      checking = false;
-      abandoned = peerHealthy ? List.of() : List.copyOf(pendingForwards.values());
-      if (!pendingForwards.isEmpty()) {
-        scheduleCheck();
-      }
+
+    if (healthy && !peerHealthy) {
+      logger.info("The coordinator at {} failed a probe; its tables' loads commit here", address);
+    }
+    healthy = peerHealthy;
+    checking.set(false);
+    List<Consumer<Throwable>> abandoned =
+        peerHealthy ? List.of() : List.copyOf(pendingForwards.values());
+    if (!pendingForwards.isEmpty()) {
+      scheduleCheck();
     }
     for (Consumer<Throwable> failureHandler : abandoned) {
       failureHandler.accept(

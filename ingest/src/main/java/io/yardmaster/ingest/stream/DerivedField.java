@@ -22,7 +22,7 @@ final class DerivedField {
       ImmutableSet.of("cast", "str_to_date");
 
   /** Within these functions the client handles bad values itself. */
-private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
+  private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
       ImmutableSet.of("case", "if", "nullif", "and", "or");
 
   /** {@code outcome} is the outermost COALESCE around {@code value}, which may replace its NULL. */
