@@ -17,6 +17,7 @@ source of SOFAJRaft 1.4.1. RocksDB's recovery modes were checked by experiment o
 | Entries below the log's first index are gone. | The index is fsynced; the deletion runs later and is not. | A restored entry that conflicts with an installed snapshot hid all later entries from the inspection. | The scan starts at the first index. | `PowerLossTest` |
 | The library makes its directories and a copied snapshot durable. | It fsyncs no parent of `log/` or `snapshots/` and no subdirectory of a copy, and ignores a failed fsync of a copied file. | ext4 hides the first two, but POSIX does not. | We fsync them. | None |
 | A virtual thread starts promptly. | It queues behind every runnable client session, and nothing preempts those. | Votes and connection attempts starved under overload: no master. | Platform threads | `ElectionTest`, reproduced |
+| A short `synchronized` block is cheap. | A platform thread that queues for it behind virtual threads waits until each has had a carrier. | In a profile of a burst of 5,000 loads, the read barrier's loop blocked 11 times for about 60 ms. | Only a batch's first caller takes the lock. | Not profiled again |
 | An election fits the candidate's timer of 300-500 ms. | The timer starts before the candidate's own fsync, and the vote needed six in a row. | With slow votes, 105 elections in 40 s and no winner. | [failover-time.md](failover-time.md) | `ElectionTest`, reproduced |
 | `TCP_USER_TIMEOUT` finds a vanished peer. | Only while data is unacknowledged. | A replicator that only waited for replies was stuck until the first keep-alive probe, after 30 s. An accepted connection kept its partial frame for two hours. | Probes at a third of the timeout, on both ends | `SocketsTest` reads the options; no packets are dropped |
 

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,12 @@ public final class ReadBarrier implements LeadershipListener {
   /** Oldest first. */
   private final Deque<Batch> batches = new ArrayDeque<>();
 
-  private boolean lastBatchOpen;
+  /**
+   * The batch that no round serves yet. Callers join it without the lock: the loop would otherwise
+   * queue behind virtual threads, each of which first needs a carrier.
+   */
+  private final AtomicReference<@Nullable Batch> openBatch = new AtomicReference<>();
+
   private @Nullable Round currentRound;
   private boolean checkScheduled;
   private boolean closed;
@@ -55,21 +61,17 @@ public final class ReadBarrier implements LeadershipListener {
   }
 
   /** See {@link MetadataJournal#awaitReadBarrier}. */
-  public synchronized CompletableFuture<Void> awaitBarrier() {
-    if (closed) {
-      return CompletableFuture.failedFuture(createClosedFailure());
+  public CompletableFuture<Void> awaitBarrier() {
+    Batch batch = openBatch.get();
+    if (batch == null) {
+      Batch newBatch = new Batch(eventLoop.nanoTime(), new CompletableFuture<>());
+      batch = openBatch.compareAndExchange(null, newBatch);
+      if (batch == null) {
+        batch = newBatch;
+        enqueueBatch(newBatch);
+      }
     }
-    boolean idle = batches.isEmpty();
-    if (idle || !lastBatchOpen) {
-      batches.add(new Batch(eventLoop.nanoTime(), new CompletableFuture<>()));
-      lastBatchOpen = true;
-    }
-    CompletableFuture<Void> result = batches.getLast().result().copy();
-    if (idle) {
-      startRound();
-      scheduleCheck();
-    }
-    return result;
+    return batch.result().copy();
   }
 
   @Override
@@ -90,13 +92,25 @@ public final class ReadBarrier implements LeadershipListener {
     failedBatches.forEach(batch -> batch.result().completeExceptionally(createClosedFailure()));
   }
 
+  private synchronized void enqueueBatch(Batch batch) {
+    if (closed) {
+      batch.result().completeExceptionally(createClosedFailure());
+      return;
+    }
+    batches.add(batch);
+    if (batches.size() == 1) {
+      startRound();
+      scheduleCheck();
+    }
+  }
+
   private void startRound() {
     if (batches.isEmpty()) {
       return;
     }
     Round round = new Round(eventLoop.nanoTime(), List.copyOf(batches));
     currentRound = round;
-    lastBatchOpen = false;
+    openBatch.compareAndSet(batches.getLast(), null);
     readIndex.get().whenCompleteAsync((_, failure) -> finishRound(round, failure), eventLoop);
   }
 
@@ -131,6 +145,7 @@ public final class ReadBarrier implements LeadershipListener {
     long nowNanos = eventLoop.nanoTime();
     while (!batches.isEmpty() && nowNanos - batches.getFirst().startNanos() >= timeout.toNanos()) {
       Batch batch = batches.removeFirst();
+      openBatch.compareAndSet(batch, null);
       YardmasterException failure =
           new YardmasterException(
               ErrorCode.UNAVAILABLE,
