@@ -26,6 +26,7 @@ import java.util.Optional;
  */
 public final class ClusterSurveyor {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
+  private static final double QUICK_GROWTH_PER_SURVEY = 0.05;
 
   private record Survey(
       List<TabletKey> misplacedTablets,
@@ -71,7 +72,7 @@ public final class ClusterSurveyor {
                     placer.listMoveDestinations(),
                     compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
-            .filter(_ -> repairs.acceptsMoves());
+            .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(previousRates.image(), image));
     term.computeInBackground(
         () ->
             surveyImage(
@@ -90,6 +91,11 @@ public final class ClusterSurveyor {
                 term.schedule(INTERVAL, () -> surveyCluster(survey.rates()));
               });
         });
+  }
+
+  /** Placement evens out the nodes by itself while many partitions are being created. */
+  private static boolean isGrowingQuickly(MetadataImage previous, MetadataImage image) {
+    return image.partitions().size() > previous.partitions().size() * (1 + QUICK_GROWTH_PER_SURVEY);
   }
 
   private static Survey surveyImage(

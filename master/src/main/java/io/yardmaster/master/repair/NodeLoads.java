@@ -30,6 +30,9 @@ final class NodeLoads {
    */
   private static final double HARMLESS_UTILIZATION = 0.8;
 
+  /** A smaller share of a node's capacity is not worth a clone. */
+  private static final double MIN_WRITE_RELIEF = 0.015;
+
   /** Uneven writes delay loads, so they outweigh uneven storage. */
   private static final double WRITE_WEIGHT = 100;
 
@@ -46,6 +49,7 @@ final class NodeLoads {
   private double minLevel;
   private double maxLevel;
   private double weight;
+  private double minRelief;
 
   private NodeLoads(
       MetadataImage image,
@@ -91,6 +95,7 @@ final class NodeLoads {
             capacities.isKnown() ? capacities::getCapacity : _ -> Double.POSITIVE_INFINITY);
     loads.maxLevel = Math.max(HARMLESS_UTILIZATION, loads.meanLevel * (1 + WRITE_TOLERANCE));
     loads.weight = WRITE_WEIGHT;
+    loads.minRelief = MIN_WRITE_RELIEF;
     loads.levelsByNodeId.forEach(
         (long nodeId, double level) -> {
           if (level > loads.maxLevel && level <= loads.maxLevel + capacities.getNoiseMargin()) {
@@ -105,11 +110,12 @@ final class NodeLoads {
    * negative.
    */
   double getCostChange(StorageNode node, Partition partition, int replicaCount) {
-    if (replicaCount < 0 && exemptNodeIds.contains(node.getId())) {
+    double levelChange = getLevelChange(node, partition, replicaCount);
+    if (levelChange < 0 && (-levelChange < minRelief || exemptNodeIds.contains(node.getId()))) {
       return 0;
     }
-    double level = levelsByNodeId.get(node.getId());
-    return getCost(level + getLevelChange(node, partition, replicaCount)) - getCost(level);
+    double level = getLevel(node);
+    return getCost(level + levelChange) - getCost(level);
   }
 
   double getLevel(StorageNode node) {

@@ -116,7 +116,10 @@ final class Rebalancer {
       }
     }
     if (!moves.isEmpty()) {
-      logger.info("Rebalancing moves replicaCount={}", moves.size());
+      logger.info(
+          "Rebalancing with nodeCapacity={} moves replicaCount={}",
+          Math.round(cluster.capacities().typicalCapacity()),
+          moves.size());
     }
     return moves;
   }
