@@ -24,8 +24,10 @@ can read from the nodes whether, and for whom, they are fenced.
 ## What `GetReplicas` cannot show
 
 The first design compared only ids, versions and schemas. An exporter that sorts tablets by id instead of bucket passes
-all that, and then bucket pruning skips rows and UNIQUE keys duplicate. So the check also reads 16 rows from two tablets
-of each partition and routes them again: 0.7-2.2 s for 9,000 partitions. Two more manifests pass a version comparison and
+all that, and then bucket pruning skips rows and UNIQUE keys duplicate. So the check also reads rows and routes them
+again. At first it read two tablets of each partition (0.7-2.2 s for 9,000 partitions on 300 nodes), and the guide warned
+that one pair of swapped buckets could pass. That warning hid wrong answers. Now it reads 8 rows of every tablet, 128
+tablets per fragment: 8.4 s for 180,000 tablets on only 3 nodes of a busy 8-core VM. Two more manifests pass a version comparison and
 lose rows: one that omits an unpublished transaction but lists its label, and one that lists only some of a
 transaction's partitions. The staged rowsets refute both.
 
@@ -59,14 +61,41 @@ first visible load (300 nodes, 180,000 tablets, shared 32-core VM at load 22-52)
 are 17 million labels, so by extrapolation five to eight minutes without loads. Pipelining would gain a small factor;
 `adopt preload` moves the labels out of the outage altogether. It was not timed at that size.
 
+## The operator's interfaces at the customer's size
+
+300 tables, 180,000 tablets with one replica on 3 nodes, one coordinator, and a million random labels for the commands.
+The 8-core VM had a load average of 28-80, so CPU time is the steadier figure.
+
+| | Measured |
+|---|---|
+| `/metrics`, `/console/overview` | 11-24 ms and 14-36 ms after the first two requests |
+| `/api/health`, `/api/ready`, `/console/label` | 3-20 ms |
+| `adopt fence` | 4-5 s of CPU, most of it reading the manifest |
+| `adopt run` | 47-55 s; 25-28 s of the coordinator's CPU, mostly replaying labels |
+| `export` | 25 and 34 s of the coordinator's CPU; 20-22 s after the change below |
+
+Labels are the worst gap. The export looked up each label's transaction twice. Reading it once was expected to halve the
+time, and did not; presumably the second look-up hit the block cache. One random read per label remains, until a label's
+record also holds its table and state. The optimizing compiler in the command cost more CPU time and gained nothing.
+Parsing the next batch of labels during an import can save at most the parser's 5 s; the VM was too noisy to show it.
+
+`cluster status` with a paused coordinator took 2.8-2.9 s, of which 1 s was that one's timeout. Reading the process state
+first gives 1.8-1.9 s. A class archive saved about a fifth of the CPU time and was not kept: picocli's classes stay out of it.
+
+## Going back
+
+The guide said to stop the loads, export, and stop the coordinators. Writing `RollbackTest` showed that a move, a dynamic
+partition or a late load could still outdate that export, and that stopping the master starts a higher epoch. Stopping the
+other voters first freezes the journal, and the master's own copy has everything that it acknowledged.
+
 ## Maintenance under traffic
 
 `MaintenanceTest` decommissions a node, adds three, replaces a voter and restarts all coordinators. It led to three changes:
 
 - SIGTERM cut off the loads in flight. The driver's retries hid that, so the test now also sends a load that is not
   retried, and the HTTP server drains.
-- Dropping a running voter refused one load after a 10 s wait: a non-member gets no read barrier. The documented
-  procedure, and the test, now stop the voter first. A voter that is dropped while it runs still behaves that way.
+- Dropping a running voter refused one load after a 10 s wait: a non-member gets no read barrier. It now
+  [drains first](coordinator-restart.md).
 - With count and size balanced as one sum within 10%, replica counts were still more than 10% from the mean after 180 s
   in two of four runs. Also requiring even counts before stopping did not help (one run).
   A tolerance of 4%, and moving an even sample of
