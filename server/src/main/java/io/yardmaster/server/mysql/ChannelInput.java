@@ -108,7 +108,10 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
                 return;
               }
               queuedBytes.set(0);
-              channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+              // The handshake's public-key operations would delay the loop's other connections.
+              channel
+                  .pipeline()
+                  .addFirst(tls.newHandler(channel.alloc(), Thread::startVirtualThread));
               unread.forEach(chunk -> channel.pipeline().fireChannelRead(chunk.copy()));
               channel.pipeline().fireChannelReadComplete();
               updateAutoRead();
