@@ -18,7 +18,6 @@ import io.yardmaster.statement.session.StatementSettings;
 import io.yardmaster.statement.support.MemoryBudget;
 import java.security.SecureRandom;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 
@@ -47,6 +46,7 @@ public final class MysqlServer implements AutoCloseable {
             () -> maxConnections - connectionSlots.availablePermits())
         .register(registry);
 
+    ThreadFactory connectionThreads = Thread.ofVirtual().name("mysql-connection").factory();
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
@@ -58,7 +58,7 @@ public final class MysqlServer implements AutoCloseable {
             CoordinatorSettings.MYSQL_ADDRESS,
             eventLoops,
             channel ->
-                createThreadFactory(channel.eventLoop())
+                connectionThreads
                     .newThread(new MysqlConnection(channel, resources, connectionSlots))
                     .start()));
   }
@@ -67,19 +67,6 @@ public final class MysqlServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
-  }
-
-  /** Needs {@code --add-opens=java.base/java.lang=ALL-UNNAMED}. */
-  private static ThreadFactory createThreadFactory(Executor carrier) {
-    try {
-      var constructor =
-          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
-              .getDeclaredConstructor(Executor.class);
-      constructor.setAccessible(true);
-      return ((Thread.Builder) constructor.newInstance(carrier)).factory();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This JDK has no custom schedulers for virtual threads", e);
-    }
   }
 
   private static ServerResources createResources(
