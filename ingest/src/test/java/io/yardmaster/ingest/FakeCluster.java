@@ -44,6 +44,8 @@ final class FakeCluster implements ClusterHealth, PeerClient {
 
   Duration loadTimeout = Duration.ofMinutes(10);
 
+  final List<ClusterContext> contexts = new ArrayList<>();
+
   private final List<LoadService> services = new ArrayList<>();
   private final List<CoordinatorStatus> coordinators = new ArrayList<>();
   private final Map<String, PeerServer.Handler<?, ?>> handlers = new HashMap<>();
@@ -51,8 +53,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   FakeCluster(int coordinatorCount, int nodeCount) {
     nodes = Stream.generate(() -> new FakeNode(loop)).limit(nodeCount).toList();
     master = new FakeMaster(loop, nodes);
-    new FakeThrottle(loop, nodes)
-        .start(new Endpoint(master.getImage().cluster().getMasterAddress()));
+    new FakeThrottle(loop, nodes).start(getMasterServer());
     for (int index = 0; index < coordinatorCount; index++) {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
@@ -67,8 +68,13 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               master,
               master,
               this);
+      contexts.add(context);
       services.add(new LoadService(context, loop, random));
     }
+  }
+
+  PeerServer getMasterServer() {
+    return new Endpoint(master.getImage().cluster().getMasterAddress());
   }
 
   LoadService getService(int coordinator) {

@@ -111,6 +111,19 @@ final class FakeMaster implements MasterClient, MetadataView {
     return new Table(tableId, DATABASE_ID, "t" + tableId, definition.build(), index);
   }
 
+  /** Replaces the replica on {@code nodeId} of a partition's only tablet with a new one. */
+  void replaceReplica(long partitionId, long nodeId) {
+    Partition partition = partitions.get(partitionId);
+    TabletLayout layout = partition.layout();
+    Tablet tablet =
+        layout
+            .getTablet(0)
+            .withoutReplica(layout.getReplicaId(layout.findSlot(0, nodeId)))
+            .withReplica(new Replica(nextId++, nodeId, ReplicaState.VOTING));
+    partitions =
+        partitions.plus(partitionId, partition.withLayout(new TabletLayout(1, 3, List.of(tablet))));
+  }
+
   private TabletLayout createLayout(int bucketCount, List<Long> nodeIds) {
     Iterator<Long> nextNodeIds = Iterators.cycle(nodeIds);
     List<Tablet> tablets = new ArrayList<>();

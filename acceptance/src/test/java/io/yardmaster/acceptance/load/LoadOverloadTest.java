@@ -28,7 +28,7 @@ class LoadOverloadTest {
     cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
-            .setNodeCount(3)
+            .setNodeCount(1)
             .addCoordinatorJvmOption("-Xmx192m")
             .start();
     client = cluster.getClient(0);
@@ -45,7 +45,7 @@ class LoadOverloadTest {
   @CsvSource({"narrow, 1, 200000", "wide, 900, 2500"})
   void refusesExcessAsRetryableAndLoadsTheRestWhole(String table, int columnCount, int rowCount) {
     client.executeSql(
-        "CREATE TABLE d.%s (id BIGINT%s) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 8"
+        "CREATE TABLE d.%s (id BIGINT%s) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 1 PROPERTIES ('replication_num' = '1')"
             .formatted(
                 table,
                 IntStream.range(0, columnCount)

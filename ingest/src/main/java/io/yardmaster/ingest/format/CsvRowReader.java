@@ -217,6 +217,9 @@ final class CsvRowReader {
     if (quotedParser == null && line.indexOf('"') >= 0) {
       return "set the header enclose:\" if fields are quoted";
     }
+    if (values.size() == fieldIndexes.length + 1 && line.endsWith(format.columnSeparator())) {
+      return "if lines end with a separator, list the fields and a placeholder in the header columns";
+    }
     return "list the file's fields in the header columns, or check column_separator and skip_lines";
   }
 

@@ -21,7 +21,7 @@ public final class RowSelection {
     return !removedRows.get(row);
   }
 
-  /** Removes a valid row that the client does not want. */
+  /** Removes a valid row that the header where excludes. */
   public void removeRow(int row) {
     removedRows.set(row);
   }

@@ -1,0 +1,101 @@
+package io.yardmaster.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.StreamingTransaction;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.master.client.MasterMethods;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.LoadLabel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Changes the replicas of a tablet after the first chunk of a load. */
+class StreamingTransactionTest {
+  private final FakeCluster cluster = new FakeCluster(1, 3);
+  private final Table table = cluster.master.createTable(1, 1, cluster.random);
+  private final long partitionId = table.getPartition("p0").id();
+  private final WriteSchema schema = WriteSchema.ofAllColumns(table);
+  private final TransactionContext context =
+      new TransactionContext(cluster.contexts.getFirst(), cluster.loop, (_, _, _) -> {});
+  private final StreamingTransaction transaction =
+      new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
+  private final List<Long> pinnedPartitionIds = new ArrayList<>();
+
+  @BeforeEach
+  void writeFirstChunk() {
+    cluster
+        .getMasterServer()
+        .register(
+            MasterMethods.PIN_REPLICAS,
+            pins -> {
+              pinnedPartitionIds.addAll(pins.getPartitionIdsList());
+              return CompletableFuture.completedFuture(pins);
+            });
+    cluster.loop.advanceMillis(0);
+    transaction.writeRows(createRows(), this::createDeadline);
+    cluster.loop.advanceMillis(5_000);
+  }
+
+  @Test
+  void pinsPartitionOnlyAfterFirstMove() {
+    assertThat(pinnedPartitionIds).isEmpty();
+
+    cluster.master.replaceReplica(partitionId, 0);
+    cluster.loop.advanceMillis(2_000);
+
+    assertThat(pinnedPartitionIds).containsExactly(partitionId, partitionId);
+  }
+
+  @Test
+  void waitsForBothRemainingReplicasAfterMove() {
+    cluster.master.replaceReplica(partitionId, 0);
+    cluster.nodes.get(2).replyDelayMillis = 100;
+
+    CompletableFuture<LoadResult> result = commitTransaction();
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.master.acceptedCommits.getFirst().getStaged().getExcludedReplicaIdsList())
+        .as("only the new replica")
+        .hasSize(1);
+  }
+
+  @Test
+  void namesCauseIfMajorityWasReplaced() {
+    cluster.master.replaceReplica(partitionId, 0);
+    cluster.master.replaceReplica(partitionId, 1);
+
+    assertThat(commitTransaction().exceptionNow()).hasMessageContaining("replaced during the load");
+  }
+
+  private CompletableFuture<LoadResult> commitTransaction() {
+    CompletableFuture<LoadResult> result =
+        transaction.commit(
+            createRows(), LoadLabel.newBuilder().setLabel("a").build(), this::createDeadline);
+    cluster.loop.advanceMillis(200);
+    return result;
+  }
+
+  private PartitionedRows createRows() {
+    RowBuffer buffer = new RowBuffer(schema);
+    buffer.appendRows(
+        partitionId, Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.BIGINT, 1L)));
+    return buffer.takeRows();
+  }
+
+  private long createDeadline() {
+    return context.createDeadline(Duration.ofMinutes(1));
+  }
+}
