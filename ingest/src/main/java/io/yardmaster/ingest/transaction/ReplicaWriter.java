@@ -299,6 +299,8 @@ final class ReplicaWriter {
     if (!sealed && nowNanos - pinNanos >= 0) {
       pinNanos = nowNanos + PIN_INTERVAL.toNanos();
       pinReplicas();
+      // Its new layouts may lack a replica that the chunk in flight needs.
+      replicaFailed = true;
     }
     handleProgress(replicaFailed);
   }
