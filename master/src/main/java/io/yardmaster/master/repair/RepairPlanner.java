@@ -84,6 +84,28 @@ record RepairPlanner(
         .orElseGet(Finish::new);
   }
 
+  /** Returns whether a replica was seen with the visible version. */
+  boolean hasSource() {
+    return tablet.replicas().stream()
+        .anyMatch(
+            replica ->
+                replica.state() != ReplicaState.QUARANTINED
+                    && observation.getContiguousVersion(replica) >= getObservedVisibleVersion());
+  }
+
+  /** Returns whether no replica has the loaded rows, except on nodes past their grace period. */
+  boolean hasLostData() {
+    return getObservedVisibleVersion() > Partition.INITIAL_VERSION
+        && !hasSource()
+        && !observation.answers().isEmpty()
+        && tablet.replicas().stream()
+            .map(Replica::nodeId)
+            .allMatch(
+                nodeId ->
+                    observation.answers().containsKey(nodeId)
+                        || (!nodes.isAlive(nodeId) && nodes.isLeaving(nodeId)));
+  }
+
   private Optional<RepairStep> findStep(Function<Replica, Optional<RepairStep>> rule) {
     return tablet.replicas().stream()
         .filter(replica -> replica.state() != ReplicaState.QUARANTINED)

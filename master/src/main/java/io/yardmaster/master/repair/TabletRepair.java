@@ -176,12 +176,12 @@ final class TabletRepair implements RepairPlanner.NodeView {
       observeReplicas();
       return;
     }
-    RepairStep step =
-        strategy.apply(
-            new RepairPlanner(
-                term.getHistory(), partition, tablet, observation, targetVersion, this));
+    RepairPlanner planner =
+        new RepairPlanner(term.getHistory(), partition, tablet, observation, targetVersion, this);
+    RepairStep step = strategy.apply(planner);
     logger.debug("tabletId={}: {}", tablet.id(), step);
     recordDivergence(tablet, step);
+    recordDataLoss(planner);
     executeStep(step, partition, tablet, observation);
   }
 
@@ -326,6 +326,24 @@ final class TabletRepair implements RepairPlanner.NodeView {
       observeReplicas();
     } else {
       callback.accept(Result.RETRY_LATER);
+    }
+  }
+
+  private void recordDataLoss(RepairPlanner planner) {
+    String alertKey = "lost tablet " + planner.tablet().id();
+    if (planner.hasSource()) {
+      term.clearAlert(alertKey);
+    } else if (planner.hasLostData()) {
+      Partition partition = planner.partition();
+      term.raiseAlert(
+          alertKey,
+          image -> image.partitions().containsKey(key.partitionId()),
+          "No replica of tabletId=%d in partition '%s' of table '%s' has visibleVersion=%d. Restore a node's disk, or truncate the partition and load it again"
+              .formatted(
+                  planner.tablet().id(),
+                  partition.definition().getName(),
+                  term.getImage().getTableOf(partition).name(),
+                  partition.visibleVersion()));
     }
   }
 

@@ -51,6 +51,26 @@ class RepairUnderLoadTest extends ScriptedFixture {
         .containsExactlyInAnyOrder(voters.get(1), voters.get(2), replacement);
   }
 
+  @Test
+  void tabletWithoutSourceRaisesAlertUntilDiskIsRestored() {
+    voters.getFirst().backUpDisk();
+    voters.forEach(NodeHost::wipeDisk);
+    voters.forEach(NodeHost::startIfDead);
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(listAlerts()).singleElement().asString().contains("No replica of tabletId=");
+
+    voters.getFirst().restoreDisk();
+    voters.getFirst().startIfDead();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(listAlerts()).isEmpty();
+    assertLoadBecomesVisible();
+  }
+
+  private List<String> listAlerts() {
+    return getServices().context().health().getStatus().getRepair().getAlertsList();
+  }
+
   private List<NodeHost> listVoterHosts() {
     return getTablet().getVoters().stream()
         .map(Replica::nodeId)
