@@ -65,3 +65,15 @@ These runs precede the second pre-vote rule, and the machine's load varied too m
 that cold code alone can cost seconds under starvation. The middle row may also be worse than the first for a reason: with
 `OrderGate`, the cold heartbeat and publish paths run in sequence. One further run with the warm-up, at a load average of 35,
 stalled for 377 ms. The Raft library's leader code and the report path are still cold.
+
+## On 300 nodes
+
+One run each on `customer`, from the new master's log:
+
+| Milliseconds until | After a kill was noticed | After giving up on a paused master (about 0.9 s) |
+|---|---|---|
+| Elected | 109 | 50 |
+| Epoch journaled | 164 | 127 |
+| All first heartbeats ended | 333 | 331 |
+
+Only the last step grows with the nodes: each must fsync the new epoch before it replies.

@@ -4,7 +4,8 @@
 
 The simulator replaces all three with models, and killing a process keeps the page cache. So no test showed what a power loss
 leaves on a disk, or what a vanished machine leaves in a socket. `consensus`, `rpc` and the label index were read against the
-source of SOFAJRaft 1.4.1. RocksDB's recovery modes were checked by experiment on its files. Netty's source was not reread.
+source of SOFAJRaft 1.4.1. RocksDB's recovery modes were checked by experiment on its files. Of Netty 4.2.21, only parts of
+the channel, pipeline and event loop were read.
 
 ## Wrong assumptions
 
@@ -47,6 +48,8 @@ old contents instead of zeros, such as ext4 with `data=writeback`, makes a torn 
 - Every RocksDB iterator, batch, checkpoint and options object of ours is closed, and a lock keeps readers off a closed handle.
 - `SimpleChannelInboundHandler` releases every inbound frame, and parsers copy what they keep. Senders stop at Netty's
   writability limit, and servers stop reading while replies or unanswered requests pile up.
+- Netty releases a frame written to a closed channel, hands a replaced decoder's output to its replacement, and resumes reading
+  after a channel has moved to another event loop.
 
 ## Left as it is
 
