@@ -30,6 +30,9 @@ Three more runs of each end, one series after the other, at a load average of 69
 | First look-up, latency | 910-1,200 ms | 464-581 ms |
 | Start until the port opens | 7.2-9.3 s | 13.8-15.3 s |
 
+In one `master-kill` run on `customer` (32-core VM), the second peak was then 520 ms. That build had other changes too,
+such as followers that keep their connections to the nodes open.
+
 The heartbeat now says whether a coordinator serves clients, and the others forward loads only to one that does. A
 cluster without tables skips all but the barrier, so a new cluster does not wait for the warm-up.
 
@@ -58,5 +61,6 @@ The drain is the one that SIGTERM runs. That covered only HTTP, and cancelled ru
 of input to each MySQL connection's queue, so the commands that have arrived are answered. A coordinator refuses to drop
 itself, because the drain would wait for that very statement.
 
-`MaintenanceTest` again drops a voter that runs: 1,225 loads and 2,405 queries, none refused. Its driver reconnects and
+`MaintenanceTest` again drops a voter that runs: 1,225 loads and 2,405 queries, none refused; on 30 nodes,
+942 and 1,657. Its driver reconnects and
 retries, so `CoordinatorRemovalTest` also holds a load and a 40 MB result open across the drop of the master.
