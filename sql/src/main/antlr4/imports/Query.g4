@@ -1,6 +1,9 @@
 // Queries and expressions.
 parser grammar Query;
 
+// SqlText gives these types to the token before a string: DATE '2024-01-01', _utf8 'a', 'a' 'b'.
+tokens { TEMPORAL_PREFIX, CHARACTER_SET_PREFIX, STRING_PREFIX }
+
 query: ('WITH' recursive='RECURSIVE'? namedQuery (',' namedQuery)*)? queryTerm orderBy? limit?;
 
 namedQuery: identifier identifierList? 'AS' '(' query ')';
@@ -98,10 +101,10 @@ operand
 
 primary
   : (INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL | '?')                   #numberOrParameter
-  | ('_UTF8' | '_UTF8MB4' | '_BINARY')? STRING_LITERAL+                          #stringConstant
+  | CHARACTER_SET_PREFIX? STRING_PREFIX* STRING_LITERAL                          #stringConstant
   | ('_UTF8' | '_UTF8MB4' | '_BINARY')? (HEX_LITERAL | HEX_NUMBER)               #hexConstant
   | ('NULL' | 'TRUE' | 'FALSE')                                                  #keywordConstant
-  | type=('DATE' | 'TIMESTAMP') STRING_LITERAL                                   #temporalConstant
+  | type=TEMPORAL_PREFIX STRING_LITERAL                                          #temporalConstant
   | SYSTEM_VARIABLE                                                              #systemVariable
   | '@' identifier                                                               #userVariable
   | '(' query ')'                                                                #scalarSubquery
@@ -169,6 +172,6 @@ unreservedWord
      | '->' | '->>'
      | STRING_LITERAL | HEX_LITERAL | INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL
      | QUOTED_IDENTIFIER | SYSTEM_VARIABLE | MALFORMED_NUMBER | UNTERMINATED_COMMENT | UNEXPECTED_CHARACTER
-     | HEX_NUMBER | BIT_LITERAL | UNTERMINATED_STRING
+     | HEX_NUMBER | BIT_LITERAL | UNTERMINATED_STRING | TEMPORAL_PREFIX | CHARACTER_SET_PREFIX | STRING_PREFIX
      )
   ;

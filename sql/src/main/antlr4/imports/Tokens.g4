@@ -13,6 +13,10 @@ DECIMAL_LITERAL: FRACTION;
 
 DOUBLE_LITERAL: (DIGITS | FRACTION) 'E' [+-]? DIGITS;
 
+// No rule names these words, but SqlText recognizes them before a string.
+DATE: 'DATE';
+TIMESTAMP: 'TIMESTAMP';
+
 IDENTIFIER: LETTER (LETTER | [0-9$])*;
 
 QUOTED_IDENTIFIER: '`' ('``' | ~'`')+ '`';

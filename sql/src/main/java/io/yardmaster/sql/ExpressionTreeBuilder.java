@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of an expression, and reduces special syntax to calls. */
@@ -177,11 +176,14 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
 
   @Override
   public SqlExpression visitStringConstant(SqlParser.StringConstantContext context) {
-    List<TerminalNode> parts = context.STRING_LITERAL();
-    return parts.size() == 1
-        ? decodeArgument(context.stop)
-        : new Constant(
-            parts.stream().map(part -> Syntax.decodeString(part.getSymbol())).collect(joining()));
+    if (context.STRING_PREFIX(0) == null) {
+      return decodeArgument(context.stop);
+    }
+    String prefix =
+        context.STRING_PREFIX().stream()
+            .map(part -> Syntax.decodeString(part.getSymbol()))
+            .collect(joining());
+    return new Constant(prefix + Syntax.decodeString(context.stop));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.yardmaster.sql;
 
+import static io.yardmaster.sql.SqlText.LEFT_PARENTHESIS;
+import static io.yardmaster.sql.SqlText.RIGHT_PARENTHESIS;
+
 import com.google.common.collect.Iterables;
 import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertValueContext;
@@ -21,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class InsertRows implements ParseTreeListener {
   private static final int INSERT = SqlText.findTokenType("INSERT");
   private static final int VALUES = SqlText.findTokenType("VALUES");
-  private static final int LEFT_PARENTHESIS = SqlText.findTokenType("(");
-  private static final int RIGHT_PARENTHESIS = SqlText.findTokenType(")");
 
   private final SyntaxTreeBuilder trees;
 

@@ -6,6 +6,8 @@ import org.antlr.v4.runtime.atn.ATNConfigSet;
 import org.antlr.v4.runtime.atn.ParserATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.dfa.DFA;
+import org.antlr.v4.runtime.dfa.DFAState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded replacement for the generated parser's static cache of look-ahead automata, which grows
@@ -16,24 +18,34 @@ final class PredictionCache {
 
   private volatile Generation generation = new Generation();
 
-  ParserATNSimulator createSimulator(SqlParser parser) {
+  ParserATNSimulator createSimulator(SqlParser parser, int tokenCount) {
     Generation current = generation;
     if (current.countStates() > MAX_STATE_COUNT) {
       current = new Generation();
       generation = current;
     }
-    return new LimitedSimulator(parser, current);
+    return new LimitedSimulator(parser, current, tokenCount);
   }
 
   /**
    * Bounds the look-ahead that the cache cannot answer. After {@code ((SELECT}, the parser must
-   * look past the whole subquery, and each nesting level there makes the next step slower.
+   * look past the whole subquery, and each nesting level there makes the next step slower. Cached
+   * steps are bounded too, so that no ambiguity in the grammar can make parsing quadratic.
    */
   private static final class LimitedSimulator extends ParserATNSimulator {
+    private final long maxCachedStepCount;
+    private long cachedStepCount;
     private int stepCount;
 
-    LimitedSimulator(SqlParser parser, Generation generation) {
+    LimitedSimulator(SqlParser parser, Generation generation, int tokenCount) {
       super(parser, SqlParser._ATN, generation.automata, generation.contexts);
+      maxCachedStepCount = (long) tokenCount * SqlLimits.MAX_LOOK_AHEAD_STEPS_PER_TOKEN;
+    }
+
+    @Override
+    protected @Nullable DFAState getExistingTargetState(DFAState state, int tokenType) {
+      SqlLimits.checkLimit("the parser's look-ahead", ++cachedStepCount, maxCachedStepCount);
+      return super.getExistingTargetState(state, tokenType);
     }
 
     @Override

@@ -22,6 +22,9 @@ public final class SqlLimits {
   /** Distinct look-ahead situations. A repeated one, as in a long list, counts once. */
   static final int MAX_LOOK_AHEAD_STEPS = 10_000;
 
+  /** The parser may look past a token a few times for each level of nesting around it. */
+  static final int MAX_LOOK_AHEAD_STEPS_PER_TOKEN = 4 * MAX_NESTING_DEPTH;
+
   private SqlLimits() {}
 
   /** Refuses the statement if {@code actual} exceeds {@code limit}. */

@@ -1,10 +1,12 @@
 package io.yardmaster.sql;
 
 import io.yardmaster.sql.grammar.SqlLexer;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -18,10 +20,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqlText {
   static final int LEFT_PARENTHESIS = findTokenType("(");
+  static final int RIGHT_PARENTHESIS = findTokenType(")");
   private static final int SEMICOLON = findTokenType(";");
   private static final int QUESTION_MARK = findTokenType("?");
   private static final int SELECT = findTokenType("SELECT");
   private static final int WITH = findTokenType("WITH");
+
+  /**
+   * The types that these tokens take before a string. Otherwise the string could also be their
+   * alias, which the parser cannot rule out before the end of the statement.
+   */
+  private static final Map<Integer, Integer> STRING_PREFIX_TYPES =
+      Map.of(
+          SqlLexer.STRING_LITERAL,
+          SqlParser.STRING_PREFIX,
+          findTokenType("DATE"),
+          SqlParser.TEMPORAL_PREFIX,
+          findTokenType("TIMESTAMP"),
+          SqlParser.TEMPORAL_PREFIX,
+          findTokenType("_UTF8"),
+          SqlParser.CHARACTER_SET_PREFIX,
+          findTokenType("_UTF8MB4"),
+          SqlParser.CHARACTER_SET_PREFIX,
+          findTokenType("_BINARY"),
+          SqlParser.CHARACTER_SET_PREFIX);
 
   private final String sql;
   private final List<Token> tokens;
@@ -55,6 +77,9 @@ public final class SqlText {
       token.setTokenIndex(tokens.size());
       if (token.getType() == QUESTION_MARK) {
         parameterTokenIndexes.add(tokens.size());
+      } else if (token.getType() == SqlLexer.STRING_LITERAL && !tokens.isEmpty()) {
+        WritableToken previous = (WritableToken) tokens.getLast();
+        previous.setType(STRING_PREFIX_TYPES.getOrDefault(previous.getType(), previous.getType()));
       }
       tokens.add(token);
     } while (token.getType() != Token.EOF);

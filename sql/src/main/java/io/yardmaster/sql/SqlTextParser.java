@@ -1,5 +1,8 @@
 package io.yardmaster.sql;
 
+import static io.yardmaster.sql.SqlText.LEFT_PARENTHESIS;
+import static io.yardmaster.sql.SqlText.RIGHT_PARENTHESIS;
+
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -20,7 +23,7 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
  * holds the prediction cache that makes parsing fast.
  */
 public final class SqlTextParser {
-  private static final int RIGHT_PARENTHESIS = SqlText.findTokenType(")");
+
   private static final int CASE = SqlText.findTokenType("CASE");
   private static final int END = SqlText.findTokenType("END");
 
@@ -60,7 +63,7 @@ public final class SqlTextParser {
   private static void checkNestingDepth(SqlText text) {
     int depth = 0;
     for (Token token : text.tokens()) {
-      if (token.getType() == SqlText.LEFT_PARENTHESIS || token.getType() == CASE) {
+      if (token.getType() == LEFT_PARENTHESIS || token.getType() == CASE) {
         SqlLimits.checkLimit("the nesting depth", ++depth, SqlLimits.MAX_NESTING_DEPTH);
       } else if ((token.getType() == RIGHT_PARENTHESIS || token.getType() == END) && depth > 0) {
         depth--;
@@ -70,7 +73,7 @@ public final class SqlTextParser {
 
   private SqlParser createParser(SqlText text, PredictionMode mode) {
     SqlParser parser = new DepthLimitedParser(text);
-    parser.setInterpreter(predictionCache.createSimulator(parser));
+    parser.setInterpreter(predictionCache.createSimulator(parser, text.tokens().size()));
     parser.getInterpreter().setPredictionMode(mode);
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());

@@ -71,6 +71,7 @@ class SqlTextParserTest {
         Named.of("text", "select 1" + " ".repeat(SqlLimits.MAX_TEXT_LENGTH)),
         Named.of("tokens", "select 1" + ",1".repeat(SqlLimits.MAX_TOKEN_COUNT / 2)),
         Named.of("parentheses", "select " + nestParentheses(SqlLimits.MAX_NESTING_DEPTH + 1)),
+        Named.of("grouping sets", "select 1 from t group by cube (a, b, c, d, e, f, g)"),
         Named.of("signs", "select " + "- ".repeat(count) + "1"),
         Named.of("NOT", "select " + "not ".repeat(count) + "1"),
         Named.of(
@@ -105,6 +106,37 @@ class SqlTextParserTest {
   void refusesInputPastALimit(String sql) {
     assertThatThrownBy(() -> parseQuery(sql))
         .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  /** Look-ahead to the end of the statement from each row would exceed the limit for each token. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date '2024-01-01'",
+        "timestamp '2024-01-01'",
+        "_binary 'a'",
+        "_binary x'41'",
+        "'a' 'b'",
+        "now()",
+        "current_date",
+        "-1",
+        "null",
+        "@a",
+        "(1)",
+        "trim('a')",
+        "extract(day from now())",
+        "position('a' in 'b')",
+        "now() - interval 1 day",
+        "case when 1 then 2 end",
+        "cast(1 as char)",
+        "1 between 0 and 2"
+      })
+  void parsesManyRowsInLinearTime(String value) {
+    String sql = "insert into t values (1, 1)" + ", (%s, 1)".formatted(value).repeat(3_000);
+
+    var statement = InsertRows.parseStatement(parser, SqlText.tokenize(sql));
+
+    assertThat(statement.writeStatement().insertStatement().insertRow()).hasSize(3_001);
   }
 
   @Test
