@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * getFirstSlot(b)} up to, and excluding, {@code getEndSlot(b)}.
  */
 public final class TabletLayout {
+  /** The most buckets that a new partition can have. */
+  public static final int MAX_BUCKET_COUNT = 1_024;
+
   private final long journalIndex;
   private final int replicationFactor;
   private final long[] tabletIds;

@@ -1,5 +1,7 @@
 package io.yardmaster.master.catalog;
 
+import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
+
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
 /** Adds to a command what only the master knows, such as placements, and journals it. */
 public final class CommandExecutor {
   private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int MAX_BUCKET_COUNT = 4_096;
+
   private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
 
   private final Term term;

@@ -6,6 +6,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.PartitionPeriod;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
@@ -20,7 +21,6 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  * @param firstKeptOffset partitions before this period are dropped; empty to keep all
  */
 public record DynamicPartitioning(
-    PeriodUnit unit,
+    PartitionPeriod unit,
     ZoneId zone,
     String prefix,
     boolean isDateColumn,
@@ -72,23 +72,6 @@ public record DynamicPartitioning(
           "storage_medium",
           "storage_policy");
 
-  enum PeriodUnit {
-    HOUR(ChronoUnit.HOURS, "uuuuMMddHH"),
-    DAY(ChronoUnit.DAYS, "uuuuMMdd"),
-    WEEK(ChronoUnit.WEEKS, "YYYY_ww"),
-    MONTH(ChronoUnit.MONTHS, "uuuuMM"),
-    YEAR(ChronoUnit.YEARS, "uuuu");
-
-    private final ChronoUnit length;
-    private final DateTimeFormatter nameFormat;
-
-    PeriodUnit(ChronoUnit length, String namePattern) {
-      this.length = length;
-      // This locale numbers weeks as ISO 8601 does.
-      nameFormat = DateTimeFormatter.ofPattern(namePattern, Locale.UK);
-    }
-  }
-
   /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
   public static void validate(TableDefinition table) {
     parse(table, ZoneOffset.UTC);
@@ -104,15 +87,15 @@ public record DynamicPartitioning(
     }
     // Ignoring reserved periods would drop partitions that the user has asked to keep.
     properties.checkUnset("reserved_history_periods", "NULL");
-    PeriodUnit unit =
+    PartitionPeriod unit =
         properties.get(
             "time_unit",
             null,
             "HOUR, DAY, WEEK, MONTH or YEAR",
-            text -> PeriodUnit.valueOf(text.toUpperCase(Locale.ROOT)));
+            text -> PartitionPeriod.valueOf(text.toUpperCase(Locale.ROOT)));
     TypeKind columnKind = getPartitionColumnKind(table);
     if (columnKind != TypeKind.DATETIME
-        && (columnKind != TypeKind.DATE || unit == PeriodUnit.HOUR)) {
+        && (columnKind != TypeKind.DATE || unit == PartitionPeriod.HOUR)) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
           "Dynamic partitions need PARTITION BY RANGE on one DATETIME column, or on one DATE column unless time_unit is HOUR");
@@ -137,7 +120,7 @@ public record DynamicPartitioning(
             properties.get("prefix", null, "text", text -> text),
             columnKind == TypeKind.DATE,
             properties.getInt("buckets", 0, 0, Integer.MAX_VALUE),
-            unit == PeriodUnit.WEEK
+            unit == PartitionPeriod.WEEK
                 ? properties.getInt("start_day_of_week", 1, 1, 7)
                 : properties.getInt("start_day_of_month", 1, 1, 28),
             firstCreatedOffset,
@@ -150,7 +133,7 @@ public record DynamicPartitioning(
         .mapToObj(
             offset ->
                 PartitionDefinition.newBuilder()
-                    .setName(prefix + unit.nameFormat.format(getPeriodStart(now, offset)))
+                    .setName(prefix + unit.formatNameSuffix(getPeriodStart(now, offset)))
                     .setLowerBound(toKey(getPeriodStart(now, offset)))
                     .setUpperBound(toKey(getPeriodStart(now, offset + 1)))
                     .setBucketCount(bucketCount)
@@ -211,7 +194,7 @@ public record DynamicPartitioning(
           case MONTH -> day.minusDays(firstDay - 1L).withDayOfMonth(firstDay);
           case YEAR -> day.withDayOfYear(1);
         };
-    return currentStart.plus(offset, unit.length);
+    return currentStart.plus(offset, unit.getLength());
   }
 
   private PartitionKey toKey(LocalDateTime time) {

@@ -5,11 +5,10 @@ import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeInt;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
+import io.yardmaster.metadata.PartitionPeriod;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Distribution;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -29,8 +28,6 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import java.time.DateTimeException;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,14 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the partitions of one table. */
 public final class PartitionDecoder {
   static final int MAX_PARTITIONS_PER_STATEMENT = 4_096;
-
-  private static final ImmutableMap<ChronoUnit, DateTimeFormatter> SERIES_NAME_FORMATS =
-      ImmutableMap.of(
-          ChronoUnit.HOURS, createNameFormat("uuuuMMddHH"),
-          ChronoUnit.DAYS, createNameFormat("uuuuMMdd"),
-          ChronoUnit.WEEKS, createNameFormat("YYYY_ww"),
-          ChronoUnit.MONTHS, createNameFormat("uuuuMM"),
-          ChronoUnit.YEARS, createNameFormat("uuuu"));
 
   private final TableDefinition table;
   private final List<ColumnDefinition> columns;
@@ -154,14 +143,15 @@ public final class PartitionDecoder {
 
   private List<PartitionDefinition> expandSeries(PartitionSeriesContext syntax) {
     DataType type = columns.getFirst().getColumn().getType();
-    ChronoUnit unit =
+    PartitionPeriod unit =
         syntax.unit == null
             ? null
-            : ChronoUnit.valueOf(syntax.unit.getText().toUpperCase(Locale.ROOT) + "S");
+            : PartitionPeriod.valueOf(syntax.unit.getText().toUpperCase(Locale.ROOT));
     boolean fitsType =
         unit == null
             ? Types.isInteger(type)
-            : type.equals(Types.DATETIME) || (type.equals(Types.DATE) && unit.isDateBased());
+            : type.equals(Types.DATETIME)
+                || (type.equals(Types.DATE) && unit.getLength().isDateBased());
     checkValid(
         columns.size() == 1 && fitsType,
         "%s does not fit the partition columns %s",
@@ -185,7 +175,7 @@ public final class PartitionDecoder {
       String suffix =
           unit == null
               ? (lower + "_" + upper).replace('-', 'n')
-              : requireNonNull(SERIES_NAME_FORMATS.get(unit)).format(toTemporal(lower, type));
+              : unit.formatNameSuffix(toTemporal(lower, type));
       partitions.add(
           PartitionDefinition.newBuilder()
               .setName("p_" + suffix)
@@ -198,11 +188,11 @@ public final class PartitionDecoder {
   }
 
   private static long advanceBound(
-      long bound, long amount, @Nullable ChronoUnit unit, DataType type) {
+      long bound, long amount, @Nullable PartitionPeriod unit, DataType type) {
     try {
       return unit == null
           ? Math.addExact(bound, amount)
-          : Values.toLong(toTemporal(bound, type).plus(amount, unit));
+          : Values.toLong(toTemporal(bound, type).plus(amount, unit.getLength()));
     } catch (ArithmeticException | DateTimeException e) {
       return Long.MAX_VALUE; // Past the end of any series.
     }
@@ -218,10 +208,5 @@ public final class PartitionDecoder {
 
   private static void checkPartitionCount(int count) {
     SqlLimits.checkLimit("the partition count", count, MAX_PARTITIONS_PER_STATEMENT);
-  }
-
-  /** The locale selects ISO week numbers. */
-  private static DateTimeFormatter createNameFormat(String pattern) {
-    return DateTimeFormatter.ofPattern(pattern, Locale.UK);
   }
 }

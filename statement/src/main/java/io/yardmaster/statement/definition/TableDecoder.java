@@ -1,5 +1,6 @@
 package io.yardmaster.statement.definition;
 
+import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
@@ -50,7 +51,7 @@ public final class TableDecoder {
   private static final String HIDDEN_SEQUENCE_NAME = "__DORIS_SEQUENCE_COL__";
   private static final int DEFAULT_REPLICATION_FACTOR = 3;
   private static final int DEFAULT_BUCKET_COUNT = 10;
-  private static final int MAX_BUCKET_COUNT = 1_024;
+
   private static final int MAX_DEFAULT_KEY_COLUMNS = 3;
 
   private TableDecoder() {}
@@ -216,7 +217,7 @@ public final class TableDecoder {
     }
     String name = decodeIdentifier(clause.truncated);
     String unit = Ascii.toLowerCase(decodeString(clause.unit));
-    DataType type = table.getColumns(Tables.getColumnIndex(table, name)).getColumn().getType();
+    DataType type = Tables.getColumn(table, name).getColumn().getType();
     boolean fitsType =
         switch (unit) {
           case "year", "quarter", "month", "week", "day" -> Types.isTemporal(type);

@@ -31,7 +31,12 @@ public final class Tables {
     return index;
   }
 
-  public static List<ColumnDefinition> getColumnsById(
+  /** Returns the column with {@code name}, ignoring case. */
+  public static ColumnDefinition getColumn(TableDefinitionOrBuilder definition, String name) {
+    return definition.getColumns(getColumnIndex(definition, name));
+  }
+
+  private static List<ColumnDefinition> getColumnsById(
       TableDefinitionOrBuilder definition, List<Integer> columnIds) {
     return columnIds.stream()
         .map(

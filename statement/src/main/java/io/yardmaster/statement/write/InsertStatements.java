@@ -117,7 +117,7 @@ public final class InsertStatements {
       request
           .setColumns(
               decodeIdentifiers(statement.columns).stream()
-                  .map(name -> definition.getColumns(Tables.getColumnIndex(definition, name)))
+                  .map(name -> Tables.getColumn(definition, name))
                   .toList())
           .setPartial(
               definition.getKeyModel() == KeyModel.UNIQUE

@@ -168,8 +168,7 @@ public final class UpdateStatements {
           definition.getKeyModel(),
           definition.getKeyModel() == KeyModel.AGGREGATE ? "key columns" : "columns");
     }
-    String marker =
-        definition.getColumns(table.getColumnIndex(definition.getDeleteMarkerColumnId())).getName();
+    String marker = table.getColumn(definition.getDeleteMarkerColumnId()).getName();
     return attemptRewrite(
         new Rewrite(
             createSource(name, partitionNames, statement.alias),
@@ -228,8 +227,7 @@ public final class UpdateStatements {
         .assignments()
         .forEach(
             (name, value) -> {
-              ColumnDefinition column =
-                  definition.getColumns(Tables.getColumnIndex(definition, name));
+              ColumnDefinition column = Tables.getColumn(definition, name);
               checkValid(
                   values.put(column, SqlLoads.adaptToColumn(value, column)) == null,
                   "Cannot update key column '%s'",
