@@ -155,7 +155,7 @@ final class StatementDispatcher {
       case AlterTableStatementContext alter ->
           new AlterTableStatement(alter, context).applyChanges(parser);
       case AccountStatementContext account ->
-          new AccountStatements(context, credentialCodec).executeStatement(account);
+          AccountStatements.executeStatement(account, context, credentialCodec);
       default -> new ClusterStatements(context).executeStatement(statement.clusterStatement());
     }
   }

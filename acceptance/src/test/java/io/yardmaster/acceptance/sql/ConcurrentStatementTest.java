@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +66,46 @@ class ConcurrentStatementTest {
     }
   }
 
+  @Test
+  void readsASelfJoinAndAViewAtOneSnapshot() throws Exception {
+    try (Connection connection = database.openConnection(0)) {
+      executeSql(connection, "CREATE TABLE events (id INT) DISTRIBUTED BY HASH(id) BUCKETS 4");
+      executeSql(connection, "CREATE VIEW totals AS SELECT count(*) row_count FROM events");
+      Future<?> loads = repeatStatement(1, 20, "INSERT INTO events VALUES (1), (2), (3), (4)");
+      // After n loads there are 4n rows, and 4n * n pairs.
+      String query =
+          "SELECT 4 * count(*) - (SELECT row_count * row_count FROM totals)"
+              + " FROM events a JOIN events b USING (id)";
+
+      do {
+        assertThat(executeSql(connection, query)).containsExactly("0");
+      } while (!loads.isDone());
+
+      loads.get();
+    }
+  }
+
+  @Test
+  void losesNoGrantWhileAllCoordinatorsChangeOneUser() throws Exception {
+    try (Connection connection = database.openConnection(0)) {
+      String user = database.name();
+      executeSql(connection, "CREATE USER " + user);
+      List<Future<?>> clients = new ArrayList<>();
+      for (int index = 0; index < 9; index++) {
+        clients.add(
+            repeatStatement(index % 3, 1, "GRANT SELECT ON t%d TO %s".formatted(index, user)));
+      }
+      for (Future<?> client : clients) {
+        client.get();
+      }
+
+      // A REVOKE fails unless its grant exists.
+      for (int index = 0; index < 9; index++) {
+        executeSql(connection, "REVOKE SELECT ON t%d FROM %s".formatted(index, user));
+      }
+    }
+  }
+
   /** Each INSERT writes partition 0, which has rows, and one that has never had any. */
   @ParameterizedTest
   @ValueSource(
@@ -87,6 +130,37 @@ class ConcurrentStatementTest {
 
       assertThat(executeSql(loader, "SELECT count(*) FROM events GROUP BY load_id"))
           .containsOnly("2");
+    }
+  }
+
+  @Test
+  void streamsAResultThatNoHeapCouldHoldAndDropsAReaderThatStops() throws Exception {
+    Connection connection = openConnectionWithNumbers();
+    try (Connection observer = database.openConnection(0)) {
+      String listing =
+          "SHOW PROCESSLIST WHERE Id = "
+              + executeSql(connection, "SELECT connection_id()").getFirst();
+      assertThat(executeSql(observer, listing)).hasSize(1);
+      executeSql(connection, "SET net_write_timeout = 1");
+      ((JdbcConnection) connection)
+          .getPropertySet()
+          .getIntegerProperty("netTimeoutForStreamingResults")
+          .setValue(0);
+      Statement statement = connection.createStatement();
+      statement.setFetchSize(Integer.MIN_VALUE); // The driver then reads row by row.
+
+      assertThat(
+              statement
+                  .executeQuery("SELECT * FROM numbers a, numbers b, numbers c, numbers d")
+                  .next())
+          .isTrue();
+
+      CoordinatorClient client = TestCluster.getShared().getClient(0);
+      assertThat(
+              Polling.waitUntil(Duration.ofMinutes(1), () -> client.executeSql(listing).isEmpty()))
+          .isTrue();
+    } finally {
+      connection.abort(Runnable::run);
     }
   }
 

@@ -1,15 +1,11 @@
 package io.yardmaster.statement.command;
 
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
-import static io.yardmaster.sql.Syntax.decodeIdentifier;
-import static io.yardmaster.sql.Syntax.decodeString;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -26,25 +22,17 @@ import io.yardmaster.sql.grammar.SqlParser.CreateUserContext;
 import io.yardmaster.sql.grammar.SqlParser.DropRoleContext;
 import io.yardmaster.sql.grammar.SqlParser.DropUserContext;
 import io.yardmaster.sql.grammar.SqlParser.NameOrStringContext;
-import io.yardmaster.sql.grammar.SqlParser.PasswordClauseContext;
-import io.yardmaster.sql.grammar.SqlParser.PrivilegeContext;
-import io.yardmaster.sql.grammar.SqlParser.PrivilegeScopeContext;
 import io.yardmaster.sql.grammar.SqlParser.SetPasswordContext;
 import io.yardmaster.statement.security.AccountDirectory;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.CredentialCodec;
 import io.yardmaster.statement.security.HostPatterns;
-import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
-import io.yardmaster.statement.security.ScrambleScheme;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,26 +49,35 @@ import org.jspecify.annotations.Nullable;
 public final class AccountStatements {
   private static final Pattern ACCOUNT_NAME =
       Pattern.compile("[A-Za-z_][\\w.-]{0," + (Authenticator.MAX_USER_NAME_LENGTH - 1) + "}");
-  private static final Pattern NATIVE_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
-  private static final ImmutableList<Privilege> DATA_PRIVILEGES =
-      ImmutableList.of(
-          Privilege.SELECT_PRIV,
-          Privilege.LOAD_PRIV,
-          Privilege.ALTER_PRIV,
-          Privilege.CREATE_PRIV,
-          Privilege.DROP_PRIV);
+  private static final int MAX_ATTEMPTS = 100;
 
   private final StatementContext context;
-  private final CredentialCodec codec;
+  private final PasswordClauses passwords;
   private final AccountDirectory accounts;
 
-  public AccountStatements(StatementContext context, CredentialCodec codec) {
+  private AccountStatements(StatementContext context, CredentialCodec codec) {
     this.context = context;
-    this.codec = codec;
+    this.passwords = new PasswordClauses(codec);
     this.accounts = AccountDirectory.of(context.getImage());
   }
 
-  public void executeStatement(AccountStatementContext statement) {
+  /** A change replaces the whole account, so it starts again if another one has come between. */
+  public static void executeStatement(
+      AccountStatementContext statement, StatementContext context, CredentialCodec codec) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        new AccountStatements(context, codec).attemptStatement(statement);
+        return;
+      } catch (YardmasterException e) {
+        if (e.getCode() != ErrorCode.CONFLICT || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      }
+      context.discardImage();
+    }
+  }
+
+  private void attemptStatement(AccountStatementContext statement) {
     switch (statement) {
       case CreateUserContext create -> createUser(create);
       case CreateRoleContext create ->
@@ -90,8 +87,9 @@ public final class AccountStatements {
                   .setName(Clauses.decodeNameOrString(create.nameOrString())),
               create.ifNotExists() != null);
       case AlterUserContext alter ->
-          changePassword(alter.account(), () -> encodePassword(alter.passwordClause()));
-      case SetPasswordContext set -> changePassword(set.account(), () -> encodePassword(set));
+          changePassword(alter.account(), () -> passwords.encodePassword(alter.passwordClause()));
+      case SetPasswordContext set ->
+          changePassword(set.account(), () -> passwords.encodePassword(set));
       case DropUserContext drop ->
           dropAccount(() -> getUser(drop.account()), drop.ifExists() != null);
       case DropRoleContext drop ->
@@ -113,7 +111,7 @@ public final class AccountStatements {
     Account.Builder user =
         Account.newBuilder().setName(Clauses.decodeNameOrString(name.user)).setHost(host);
     if (statement.passwordClause() != null) {
-      user.putAllCredentials(encodePassword(statement.passwordClause()));
+      user.putAllCredentials(passwords.encodePassword(statement.passwordClause()));
     }
     if (statement.role != null) {
       user.addRoleNames(getGrantableRoleName(statement.role));
@@ -179,21 +177,7 @@ public final class AccountStatements {
   }
 
   private void changePrivileges(ChangePrivilegesContext statement) {
-    TableName scope = decodeScope(statement.privilegeScope());
-    List<Grant> grants = new ArrayList<>();
-    for (Privilege privilege :
-        statement.privilege().stream().flatMap(name -> decodePrivileges(name).stream()).toList()) {
-      checkValid(
-          !privilege.isGlobalOnly() || scope.database().equals(Identity.ALL),
-          "%s exists only on *.*",
-          privilege);
-      grants.add(
-          Grant.newBuilder()
-              .setPrivilege(privilege.name())
-              .setDatabase(scope.database())
-              .setTable(scope.table())
-              .build());
-    }
+    List<Grant> grants = new GrantDecoder(context).decodeGrants(statement);
     grants.forEach(this::checkGrantable);
     Account account =
         checkNotBuiltIn(
@@ -284,68 +268,5 @@ public final class AccountStatements {
         "'%s' is built in and cannot be changed",
         account.getName());
     return account;
-  }
-
-  private Map<String, ByteString> encodePassword(PasswordClauseContext clause) {
-    String text = decodeString(clause.stop);
-    if (clause.hashed != null) {
-      return encodeNativeHash(text);
-    }
-    String pluginName =
-        clause.plugin == null
-            ? ScrambleScheme.NATIVE.getPluginName()
-            : Clauses.decodeNameOrString(clause.plugin);
-    ScrambleScheme scheme =
-        ScrambleScheme.findByPluginName(pluginName)
-            .orElseThrow(() -> createUnsupportedError("Authentication plugin " + pluginName));
-    // Like MySQL, caching_sha2_password stores the salted hash alone.
-    return codec.encodePassword(
-        text, scheme == ScrambleScheme.NATIVE ? EnumSet.allOf(ScrambleScheme.class) : Set.of());
-  }
-
-  /** Without PASSWORD(), Doris expects a hash and MySQL the plain text. */
-  private Map<String, ByteString> encodePassword(SetPasswordContext statement) {
-    String text = decodeString(statement.STRING_LITERAL().getSymbol());
-    return statement.plainText == null && NATIVE_HASH.matcher(text).matches()
-        ? encodeNativeHash(text)
-        : codec.encodePassword(text, EnumSet.allOf(ScrambleScheme.class));
-  }
-
-  private Map<String, ByteString> encodeNativeHash(String hash) {
-    checkValid(
-        NATIVE_HASH.matcher(hash).matches(),
-        "Invalid password hash: expected * and 40 hexadecimal digits");
-    return codec.encodeNativeVerifier(HexFormat.of().parseHex(hash.substring(1)));
-  }
-
-  private TableName decodeScope(PrivilegeScopeContext scope) {
-    List<String> parts =
-        scope.scopePart().stream()
-            .map(
-                part ->
-                    part.identifier() == null ? Identity.ALL : decodeIdentifier(part.identifier()))
-            .toList();
-    parts =
-        parts.size() == 3 && parts.getFirst().equals(Identity.ALL)
-            ? parts.subList(1, 3)
-            : TableName.removeCatalog(parts, 2);
-    TableName name =
-        new TableName(
-            parts.size() == 1 ? context.getCurrentDatabase() : parts.getFirst(), parts.getLast());
-    checkValid(
-        !name.database().equals(Identity.ALL) || name.table().equals(Identity.ALL),
-        "Invalid scope %s: a table needs a database",
-        getSourceText(scope));
-    return name;
-  }
-
-  private static List<Privilege> decodePrivileges(PrivilegeContext syntax) {
-    String name = Ascii.toUpperCase(syntax.start.getText());
-    return name.equals("ALL")
-        ? DATA_PRIVILEGES
-        : List.of(
-            Enums.getIfPresent(Privilege.class, name.endsWith("_PRIV") ? name : name + "_PRIV")
-                .toJavaUtil()
-                .orElseThrow(() -> createUnsupportedError("Privilege " + name)));
   }
 }

@@ -20,6 +20,7 @@ import io.yardmaster.sql.grammar.SqlParser.ShowVariablesContext;
 import io.yardmaster.statement.security.AccountDirectory;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.StatementContext;
@@ -170,10 +171,16 @@ public final class ServerListings {
     Listing<Account> listing =
         new Listing<Account>()
             .addText("UserIdentity", user -> new Identity(user.getName(), user.getHost()))
-            .addText("Password", user -> user.getCredentialsCount() > 0 ? "Yes" : "No")
+            .addText("Password", user -> hasPassword(user) ? "Yes" : "No")
             .addText("Roles", user -> String.join(",", user.getRoleNamesList()));
     return addGrantColumns(listing, user -> accounts.getEffectiveGrants(user.getName()))
         .build(users::stream);
+  }
+
+  private boolean hasPassword(Account user) {
+    return user.getCredentialsCount() > 0
+        || (user.getName().equals(AccountDirectory.ROOT_USER)
+            && !context.getCluster().settings().get(SecuritySettings.ROOT_PASSWORD_FILE).isEmpty());
   }
 
   private VirtualTable listRoles() {
