@@ -55,7 +55,7 @@ public final class PlannerWarmUp {
               new NamedColumn("day", Types.DATE),
               new NamedColumn("hub", Types.STRING),
               new NamedColumn("weight", Types.createDecimal(10, 2))),
-          List::of);
+          _ -> List.of());
     }
 
     @Override

@@ -164,7 +164,7 @@ class PlanCacheTest {
     List<List<Object>> rows = new ArrayList<>();
     session.relations.put(
         "freight.live",
-        new CatalogRelation.VirtualTable(List.of(new NamedColumn("id", Types.INT)), () -> rows));
+        new CatalogRelation.VirtualTable(List.of(new NamedColumn("id", Types.INT)), _ -> rows));
     fixture.planQuery("select * from live");
 
     rows.add(List.of(1L));

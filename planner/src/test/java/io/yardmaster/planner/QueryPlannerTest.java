@@ -5,16 +5,40 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryPlannerTest {
   private final PlannerFixture fixture = new PlannerFixture();
+
+  @Test
+  void letsAVirtualTableSkipTheRowsThatItsFilterExcludes() {
+    List<NamedColumn> columns =
+        List.of(new NamedColumn("name", Types.STRING), new NamedColumn("hub", Types.INT));
+    fixture.session.relations.put(
+        "freight.names",
+        new CatalogRelation.VirtualTable(
+            columns,
+            filter ->
+                Stream.of("a1", "a2", "b1")
+                    .filter(name -> filter.mayMatch("name", name))
+                    .map(name -> List.<Object>of(name, 1L))
+                    .toList()));
+
+    assertThat(fixture.describePlan("select 1 from names where name like 'a%' and hub = 2"))
+        .isEqualTo("Filter(2 rows)");
+    assertThat(fixture.describePlan("select 1 from names where name like 'a%' or hub = 1"))
+        .isEqualTo("Filter(3 rows)");
+    assertThat(fixture.describePlan("select 1 from names n left join hubs h on name = 'a1'"))
+        .contains("3 rows");
+  }
 
   @Test
   void namesResultColumnsAsMysqlDoes() {

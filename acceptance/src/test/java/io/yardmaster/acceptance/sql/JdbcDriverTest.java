@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -110,6 +111,30 @@ class JdbcDriverTest {
       query.setMaxRows(1);
 
       assertThat(readRows(query.executeQuery(), "id", "hub")).containsExactly("1|DUB");
+    }
+  }
+
+  /** MariaDB's driver sends ROLLBACK only if the server's status says that one is due. */
+  @Test
+  void failsToRollBackACommittedWrite() throws SQLException {
+    connection.setAutoCommit(false);
+    executeSql(connection, "INSERT INTO parcels (id) VALUES (1)");
+    connection.prepareStatement("SELECT * FROM parcels WHERE id = ?").getMetaData();
+
+    TestDatabase.assertFailsWith(1235, connection::rollback);
+  }
+
+  @Test
+  void bindsATimeAndNamesColumnsByTableAlias() throws SQLException {
+    executeSql(
+        connection,
+        "INSERT INTO parcels (id, at) VALUES (1, '2024-01-01 09:00:00'), (2, '2024-01-01 13:00:00')");
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT * FROM parcels a JOIN parcels b ON a.id <> b.id WHERE time(a.at) > ?")) {
+      query.setObject(1, LocalTime.of(9, 30));
+
+      assertThat(readRows(query.executeQuery(), "a.id", "b.id")).containsExactly("2|1");
     }
   }
 

@@ -11,7 +11,6 @@ import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.SortExpression;
 import io.yardmaster.planner.expression.WindowExpression;
-import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.WindowCall;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.WindowDefinition.Frame;
@@ -85,18 +84,18 @@ public final class Algebra {
             .toList());
   }
 
-  /** {@code source} is a Scan without a predicate, or Values, with the SQL {@code types}. */
-  public RelNode read(LogicalPlan source, List<DataType> types) {
+  /** Returns a leaf whose columns have the SQL {@code types}. */
+  public RelNode createSource(SourceNode.Reader source, List<DataType> types) {
     return new SourceNode(cluster, source, types);
   }
 
-  public RelNode filter(RelNode input, List<Expr> conjuncts) {
+  public RelNode createFilter(RelNode input, List<Expr> conjuncts) {
     return conjuncts.isEmpty()
         ? input
         : LogicalFilter.create(input, converter.toCalcite(createConjunction(conjuncts)));
   }
 
-  public RelNode project(RelNode input, List<Expr> expressions) {
+  public RelNode createProjection(RelNode input, List<Expr> expressions) {
     return expressions.equals(getColumns(input))
         ? input
         : createProject(input, converter.toCalcite(expressions));
@@ -125,7 +124,7 @@ public final class Algebra {
     return LogicalProject.create(input, List.of(), columns, (List<String>) null, Set.of());
   }
 
-  public RelNode join(JoinRelType type, RelNode left, RelNode right, List<Expr> conjuncts) {
+  public RelNode createJoin(JoinRelType type, RelNode left, RelNode right, List<Expr> conjuncts) {
     // A mark column has the type of the condition, and the literal TRUE is not nullable.
     RexNode condition =
         conjuncts.isEmpty() && type != JoinRelType.LEFT_MARK
@@ -148,7 +147,8 @@ public final class Algebra {
   }
 
   /** Returns one column for each of {@code keys}, then one for each of {@code aggregates}. */
-  public RelNode aggregate(RelNode input, List<Expr> keys, List<AggregateExpression> aggregates) {
+  public RelNode createAggregate(
+      RelNode input, List<Expr> keys, List<AggregateExpression> aggregates) {
     ColumnList columns = new ColumnList(keys);
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateExpression aggregate : aggregates) {
@@ -168,14 +168,14 @@ public final class Algebra {
     }
     List<Expr> operands = columns.getExpressions();
     return LogicalAggregate.create(
-        operands.isEmpty() ? input : project(input, operands),
+        operands.isEmpty() ? input : createProjection(input, operands),
         List.of(),
         ImmutableBitSet.range(keys.size()),
         null,
         calls);
   }
 
-  /** The inverse of {@link #aggregate}. */
+  /** The inverse of {@link #createAggregate}. */
   public static List<AggregateExpression> getAggregates(Aggregate aggregate) {
     List<Expr> columns = getColumns(aggregate.getInput());
     return aggregate.getAggCallList().stream()
@@ -190,7 +190,8 @@ public final class Algebra {
   }
 
   /** Returns the columns of {@code input}, then the keys that are not among them. */
-  public RelNode sort(RelNode input, List<SortExpression> keys, long offset, OptionalLong limit) {
+  public RelNode createSort(
+      RelNode input, List<SortExpression> keys, long offset, OptionalLong limit) {
     if (keys.isEmpty() && offset == 0 && limit.isEmpty()) {
       return input;
     }
@@ -198,7 +199,7 @@ public final class Algebra {
     RelCollation collation = createCollation(keys, columns);
     RexBuilder builder = cluster.getRexBuilder();
     return LogicalSort.create(
-        project(input, columns.getExpressions()),
+        createProjection(input, columns.getExpressions()),
         collation,
         offset == 0 ? null : builder.makeBigintLiteral(BigDecimal.valueOf(offset)),
         limit.isEmpty() ? null : builder.makeBigintLiteral(BigDecimal.valueOf(limit.getAsLong())));
@@ -237,7 +238,7 @@ public final class Algebra {
     return RelCollations.of(List.copyOf(collations.values()));
   }
 
-  public RelNode unionAll(List<RelNode> inputs) {
+  public RelNode createUnionAll(List<RelNode> inputs) {
     return inputs.size() == 1 ? inputs.getFirst() : LogicalUnion.create(inputs, true);
   }
 }

@@ -1,8 +1,11 @@
 package io.yardmaster.planner.algebra;
 
+import com.google.common.base.Suppliers;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.calcite.plan.Convention;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.AbstractRelNode;
@@ -12,40 +15,52 @@ import org.apache.calcite.rel.type.RelDataTypeFactory;
 
 /** A leaf of the algebra: a scan without a predicate, or literal rows. */
 public final class SourceNode extends AbstractRelNode {
-  private final LogicalPlan source;
+  private final Reader reader;
+  private final Supplier<LogicalPlan> source;
   private final List<DataType> types;
 
-  /** {@code types} are the SQL types of the columns, which erase to those of {@code source}. */
-  SourceNode(RelOptCluster cluster, LogicalPlan source, List<DataType> types) {
+  /** Creates the plan of a leaf once its filter is known, so that fewer rows need computing. */
+  public interface Reader {
+    /** Returns a Scan without a predicate, or Values that may lack rows which fail a conjunct. */
+    LogicalPlan readSource(List<Expr> conjuncts);
+  }
+
+  /** {@code types} are the SQL types of the columns, which erase to those of the plan. */
+  SourceNode(RelOptCluster cluster, Reader reader, List<DataType> types) {
     super(cluster, cluster.traitSetOf(Convention.NONE));
-    this.source = source;
+    this.reader = reader;
+    this.source = Suppliers.memoize(() -> reader.readSource(List.of()));
     this.types = types;
   }
 
   public LogicalPlan getSource() {
-    return source;
+    return source.get();
+  }
+
+  /** Returns a leaf that may lack the rows for which {@code predicate} is not TRUE. */
+  public SourceNode restrictRows(Expr predicate) {
+    return new SourceNode(getCluster(), _ -> reader.readSource(predicate.getConjuncts()), types);
   }
 
   /** Returns a leaf with only the columns at {@code indexes}. */
   public SourceNode selectColumns(List<Integer> indexes) {
+    return new SourceNode(
+        getCluster(), _ -> selectColumns(getSource(), indexes), selectElements(types, indexes));
+  }
+
+  private static LogicalPlan selectColumns(LogicalPlan source, List<Integer> indexes) {
     if (source instanceof LogicalPlan.Scan scan) {
-      return new SourceNode(
-          getCluster(),
-          new LogicalPlan.Scan(
-              scan.tableId(),
-              scan.partitionNames(),
-              selectElements(scan.columns(), indexes),
-              null,
-              scan.estimatedRowCount()),
-          selectElements(types, indexes));
+      return new LogicalPlan.Scan(
+          scan.tableId(),
+          scan.partitionNames(),
+          selectElements(scan.columns(), indexes),
+          null,
+          scan.estimatedRowCount());
     }
     LogicalPlan.Values values = (LogicalPlan.Values) source;
-    return new SourceNode(
-        getCluster(),
-        new LogicalPlan.Values(
-            selectElements(values.types(), indexes),
-            values.rows().stream().map(row -> selectElements(row, indexes)).toList()),
-        selectElements(types, indexes));
+    return new LogicalPlan.Values(
+        selectElements(values.types(), indexes),
+        values.rows().stream().map(row -> selectElements(row, indexes)).toList());
   }
 
   private static <T> List<T> selectElements(List<T> elements, List<Integer> indexes) {

@@ -78,10 +78,10 @@ final class AggregationBinder {
     RelNode grouped =
         context
             .getAlgebra()
-            .unionAll(
+            .createUnionAll(
                 IntStream.range(0, groupingSets.size()).mapToObj(this::aggregateSet).toList());
     PlanLimits.checkOperatorCount(grouped);
-    block.group(grouped, keys.getExpressions());
+    block.applyGrouping(grouped, keys.getExpressions());
     for (int index = 0; index < calls.size(); index++) {
       block.setBoundValue(calls.get(index), values.get(index));
     }
@@ -152,7 +152,7 @@ final class AggregationBinder {
     Set<Integer> set = groupingSets.get(setIndex);
     List<Expr> allKeys = keys.getExpressions();
     RelNode aggregate =
-        algebra.aggregate(
+        algebra.createAggregate(
             block.getNode(),
             set.stream().sorted().map(allKeys::get).toList(),
             List.copyOf(aggregateColumns.keySet()));
@@ -166,6 +166,6 @@ final class AggregationBinder {
       }
     }
     columns.add(allKeys.size(), createConstant((long) setIndex));
-    return algebra.project(aggregate, columns);
+    return algebra.createProjection(aggregate, columns);
   }
 }

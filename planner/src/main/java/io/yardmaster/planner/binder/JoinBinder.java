@@ -107,7 +107,9 @@ final class JoinBinder {
 
   private QueryBlock createProduct() {
     RelNode product =
-        context.getAlgebra().join(JoinRelType.INNER, left.getNode(), right.getNode(), List.of());
+        context
+            .getAlgebra()
+            .createJoin(JoinRelType.INNER, left.getNode(), right.getNode(), List.of());
     return new QueryBlock(context, scope, new Relation(product, getAllFields()));
   }
 
@@ -168,7 +170,7 @@ final class JoinBinder {
 
   private Relation createJoin(List<Expr> conjuncts, List<Field> fields) {
     return new Relation(
-        context.getAlgebra().join(type, left.getNode(), right.getNode(), conjuncts),
+        context.getAlgebra().createJoin(type, left.getNode(), right.getNode(), conjuncts),
         type.projectsRight() ? fields : left.getFields());
   }
 

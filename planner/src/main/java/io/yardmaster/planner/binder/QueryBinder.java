@@ -66,7 +66,7 @@ final class QueryBinder {
     List<RelNode> inputs =
         operands.stream().map(operand -> coerceColumns(operand, fields)).toList();
     if (operation.operator() == QueryBody.SetOperator.UNION) {
-      RelNode union = algebra.unionAll(inputs);
+      RelNode union = algebra.createUnionAll(inputs);
       return new Relation(operation.all() ? union : removeDuplicates(union), fields);
     }
     // Numbering the copies of a row turns the multiset operation into one on sets.
@@ -85,7 +85,7 @@ final class QueryBinder {
     for (RelNode input : inputs.subList(1, inputs.size())) {
       context.getLimits().countJoin();
       RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input);
-      result = algebra.join(type, result, right, conjuncts);
+      result = algebra.createJoin(type, result, right, conjuncts);
     }
     return new Relation(operation.all() ? result : removeDuplicates(result), fields);
   }
@@ -114,10 +114,10 @@ final class QueryBinder {
       DataType type = targets.get(columns.size()).value().type();
       columns.add(Coercions.coerce(value, Coercions.ensureType(type)));
     }
-    return algebra.project(operand.node(), columns);
+    return algebra.createProjection(operand.node(), columns);
   }
 
   private RelNode removeDuplicates(RelNode node) {
-    return algebra.aggregate(node, Algebra.getColumns(node), List.of());
+    return algebra.createAggregate(node, Algebra.getColumns(node), List.of());
   }
 }

@@ -120,7 +120,7 @@ final class QueryBlock {
   }
 
   /** Continues with {@code grouped}, whose leading columns are the values of {@code keys}. */
-  void group(RelNode grouped, List<Expr> keys) {
+  void applyGrouping(RelNode grouped, List<Expr> keys) {
     node = grouped;
     isGrouped = true;
     fields = fields.stream().map(field -> field.mapValue(QueryBlock::markUngrouped)).toList();
@@ -161,7 +161,7 @@ final class QueryBlock {
   private Expr substituteGroupKeys(Expr expression) {
     return groupKeyColumns.isEmpty()
         ? expression
-        : Expressions.substitute(expression, groupKeyColumns);
+        : Expressions.replaceParts(expression, groupKeyColumns);
   }
 
   private static boolean isUngrouped(Expr expression) {

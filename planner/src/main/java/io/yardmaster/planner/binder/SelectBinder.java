@@ -40,7 +40,7 @@ final class SelectBinder {
    * Returns a relation with exactly one column for each field. {@code query} sorts and limits it.
    */
   Relation bindSelect(QueryBody.Select select, Query query) {
-    SelectList selectList = SelectList.expand(select.items(), block);
+    SelectList selectList = SelectList.expandItems(select.items(), block);
     bindFilter(select.where(), new ExpressionBinder(block, Clause.WHERE));
 
     List<SqlExpression> laterExpressions = new ArrayList<>();
@@ -58,12 +58,13 @@ final class SelectBinder {
         query.orderBy().stream().map(item -> bindSortKey(item, selectList)).toList();
     if (select.distinct()) {
       List<Expr> keys = values.stream().map(Coercions::ensureType).distinct().toList();
-      block.group(algebra.aggregate(block.getNode(), keys, List.of()), keys);
-      values = values.stream().map(this::regroup).toList();
-      sortKeys = sortKeys.stream().map(key -> key.mapExpression(this::regroup)).toList();
+      block.applyGrouping(algebra.createAggregate(block.getNode(), keys, List.of()), keys);
+      values = values.stream().map(this::resolveAfterDistinct).toList();
+      sortKeys =
+          sortKeys.stream().map(key -> key.mapExpression(this::resolveAfterDistinct)).toList();
     }
     RelNode sorted =
-        algebra.sort(
+        algebra.createSort(
             block.getNode(),
             sortKeys,
             bindRowCount(query.offset(), "OFFSET").orElse(0),
@@ -98,21 +99,20 @@ final class SelectBinder {
         SyntaxTrees.splitConjuncts(predicate).stream()
             .collect(Collectors.partitioningBy(SyntaxTrees::containsSubquery));
     // Plain conjuncts go below the subqueries, whose domains they shrink. Correlated ones go on
-    // top,
-    // from where the enclosing query can pull them up.
+    // top, from where the enclosing query can pull them up.
     List<Expr> lower = new ArrayList<>();
     List<Expr> upper = new ArrayList<>();
     for (SqlExpression conjunct : conjunctsBySubquery.getOrDefault(false, List.of())) {
       Expr bound = binder.bindPredicate(conjunct);
       (Expressions.containsNode(bound, OuterColumns::isOuterColumn) ? upper : lower).add(bound);
     }
-    block.setNode(algebra.filter(block.getNode(), lower));
+    block.setNode(algebra.createFilter(block.getNode(), lower));
     for (SqlExpression conjunct : conjunctsBySubquery.getOrDefault(true, List.of())) {
       if (!binder.createSubqueryBinder().tryFilterByJoin(conjunct)) {
         upper.add(binder.bindPredicate(conjunct));
       }
     }
-    block.setNode(algebra.filter(block.getNode(), upper));
+    block.setNode(algebra.createFilter(block.getNode(), upper));
   }
 
   /** A key that is only a name or a position means a result column first. */
@@ -127,7 +127,7 @@ final class SelectBinder {
     return new SortExpression(Coercions.ensureType(value), key);
   }
 
-  private Expr regroup(Expr value) {
+  private Expr resolveAfterDistinct(Expr value) {
     return block.resolveGroupKeys(QueryBlock.markUngrouped(value));
   }
 
@@ -150,13 +150,14 @@ final class SelectBinder {
   }
 
   private Relation createResult(RelNode input, List<Expr> values, SelectList selectList) {
-    RelNode node = algebra.project(input, values.stream().map(Coercions::ensureType).toList());
+    RelNode node =
+        algebra.createProjection(input, values.stream().map(Coercions::ensureType).toList());
     List<Field> fields = new ArrayList<>();
     for (SelectList.Item item : selectList.items()) {
       Expr value = values.get(fields.size());
       fields.add(
           new Field(
-              List.of(),
+              item.source() == null ? List.of() : item.source().qualifier(),
               item.name(),
               Field.referenceColumn(fields.size(), value.type()),
               item.source() == null ? null : item.source().origin(),

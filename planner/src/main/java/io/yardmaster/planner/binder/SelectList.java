@@ -20,7 +20,7 @@ record SelectList(List<SelectList.Item> items) {
   record Item(String name, SqlExpression expression, @Nullable Field source) {}
 
   /** Expands {@code *} to the fields of {@code block}, which must not be grouped yet. */
-  static SelectList expand(List<SelectItem> selectItems, QueryBlock block) {
+  static SelectList expandItems(List<SelectItem> selectItems, QueryBlock block) {
     List<Item> items = new ArrayList<>();
     for (SelectItem selectItem : selectItems) {
       switch (selectItem) {

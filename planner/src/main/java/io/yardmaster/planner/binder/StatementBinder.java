@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.NamedColumn;
@@ -46,10 +47,14 @@ public final class StatementBinder {
       DataType type = values.get(columns.size()).type();
       columns.add(
           new ResultColumn(
-              field.name(), SqlTypes.eraseType(type), field.origin(), findDeclaredDigits(type)));
+              field.name(),
+              SqlTypes.eraseType(type),
+              Iterables.getLast(field.qualifier(), ""),
+              field.origin(),
+              findDeclaredDigits(type)));
     }
     return new BoundQuery(
-        context.getAlgebra().project(result.node(), values),
+        context.getAlgebra().createProjection(result.node(), values),
         context.getAlgebra(),
         columns,
         context.getSlots().getSlots(),

@@ -76,7 +76,7 @@ final class SubqueryBinder {
       RelNode subquery = removeIrrelevantOperators(bindSubquery(query).node());
       Decorrelator decorrelator = block.createDecorrelator();
       if (!decorrelator.isCorrelated()) {
-        subquery = context.getAlgebra().sort(subquery, List.of(), 0, OptionalLong.of(1));
+        subquery = context.getAlgebra().createSort(subquery, List.of(), 0, OptionalLong.of(1));
       }
       setNode(decorrelator.joinSubquery(type, subquery, List.of()));
       return;
@@ -138,7 +138,7 @@ final class SubqueryBinder {
     Algebra algebra = context.getAlgebra();
     Expr value = Algebra.getColumns(node).getFirst();
     RelNode aggregate =
-        algebra.aggregate(
+        algebra.createAggregate(
             node,
             List.of(),
             List.of(
@@ -151,7 +151,7 @@ final class SubqueryBinder {
             createCall("greater", results.getFirst(), new Constant(Types.BIGINT, 1L)),
             Expressions.createError(Expressions.MULTIPLE_ROWS_MESSAGE, value.type()),
             results.getLast());
-    return algebra.project(aggregate, List.of(checkedValue));
+    return algebra.createProjection(aggregate, List.of(checkedValue));
   }
 
   private void setNode(RelNode joined) {

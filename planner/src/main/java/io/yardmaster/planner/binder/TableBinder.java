@@ -3,13 +3,12 @@ package io.yardmaster.planner.binder;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
-import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.context.CatalogRelation;
-import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -20,7 +19,6 @@ import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.tree.TableReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,7 @@ final class TableBinder {
 
   Relation bindFrom(@Nullable TableReference from) {
     return switch (from) {
-      case null -> new Relation(readSource(ONE_ROW, ONE_ROW.types()), List.of());
+      case null -> new Relation(readSource(_ -> ONE_ROW, ONE_ROW.types()), List.of());
       case TableReference.NamedTable table -> {
         Relation relation = bindNamedTable(table);
         yield table.alias() == null ? relation : relation.rename(List.of(table.alias()), List.of());
@@ -127,30 +125,25 @@ final class TableBinder {
               definition.getHidden() ? Field.Visibility.NOT_IN_STAR : Field.Visibility.VISIBLE));
       columns.add(definition.getColumn());
     }
-    return read(
-        new LogicalPlan.Scan(table.id(), partitionNames, columns, null, (double) source.rowCount()),
+    return createRelation(
+        _ ->
+            new LogicalPlan.Scan(
+                table.id(), partitionNames, columns, null, (double) source.rowCount()),
         fields);
   }
 
   private Relation bindVirtualTable(CatalogRelation.VirtualTable table) {
-    List<DataType> types = table.columns().stream().map(NamedColumn::type).toList();
-    List<List<Constant>> rows = new ArrayList<>();
-    for (List<@Nullable Object> row : table.rows().get()) {
-      rows.add(
-          IntStream.range(0, types.size())
-              .mapToObj(index -> new Constant(types.get(index), row.get(index)))
-              .toList());
-    }
-    return read(new LogicalPlan.Values(types, rows), Field.createFields(table.columns()));
+    VirtualTableReader reader = new VirtualTableReader(table, context.getSlots());
+    return createRelation(reader::readRows, Field.createFields(table.columns()));
   }
 
-  private Relation read(LogicalPlan source, List<Field> fields) {
+  private Relation createRelation(SourceNode.Reader source, List<Field> fields) {
     return new Relation(
         readSource(source, fields.stream().map(field -> field.value().type()).toList()), fields);
   }
 
-  private RelNode readSource(LogicalPlan source, List<DataType> types) {
+  private RelNode readSource(SourceNode.Reader source, List<DataType> types) {
     context.getLimits().countSource();
-    return context.getAlgebra().read(source, types);
+    return context.getAlgebra().createSource(source, types);
   }
 }

@@ -3,7 +3,6 @@ package io.yardmaster.planner.context;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a name in a FROM clause denotes. */
@@ -14,11 +13,15 @@ public sealed interface CatalogRelation {
   /** A view, which the planner expands. */
   record View(ViewDefinition definition) implements CatalogRelation {}
 
-  /**
-   * A table that the coordinator computes. Plans that read one are not cached.
-   *
-   * @param rows supplies values in the engine's representation, such as Long for every integer
-   */
-  record VirtualTable(List<NamedColumn> columns, Supplier<List<List<@Nullable Object>>> rows)
-      implements CatalogRelation {}
+  /** A table that the coordinator computes. Plans that read one are not cached. */
+  record VirtualTable(List<NamedColumn> columns, RowSource source) implements CatalogRelation {}
+
+  /** Computes the rows of a virtual table. */
+  interface RowSource {
+    /**
+     * Returns values in the engine's representation, such as Long for every integer. Rows that
+     * {@code filter} excludes may be left out.
+     */
+    List<List<@Nullable Object>> listRows(RowFilter filter);
+  }
 }

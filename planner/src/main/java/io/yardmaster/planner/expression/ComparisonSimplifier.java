@@ -33,7 +33,7 @@ final class ComparisonSimplifier {
   private ComparisonSimplifier() {}
 
   /** Returns an equivalent of {@code call}, which has an argument that is not a constant. */
-  static Expr simplify(Expr.Call call) {
+  static Expr simplifyCall(Expr.Call call) {
     if (call.function().equals("in")) {
       return simplifyInList(call);
     }
@@ -60,7 +60,7 @@ final class ComparisonSimplifier {
     Expr source = findWidenedOperand(operand);
     if (source != null) {
       Constant narrowed = ConstantFolder.castConstant(constant, source.type());
-      int direction = compare(narrowed, constant);
+      int direction = compareWithOriginal(narrowed, constant);
       // A cast to BOOLEAN does not round: -1 becomes TRUE.
       boolean isNearest =
           narrowed.value() != null && (direction == 0 || !source.type().equals(Types.BOOLEAN));
@@ -113,7 +113,7 @@ final class ComparisonSimplifier {
         return call;
       }
       Constant narrowed = ConstantFolder.castConstant(constant, source.type());
-      if (compare(narrowed, constant) != 0) {
+      if (compareWithOriginal(narrowed, constant) != 0) {
         return call;
       }
       arguments.add(narrowed);
@@ -138,7 +138,7 @@ final class ComparisonSimplifier {
     return isWidening ? operand : null;
   }
 
-  private static int compare(Constant narrowed, Constant original) {
+  private static int compareWithOriginal(Constant narrowed, Constant original) {
     return Values.compare(
         ConstantFolder.castConstant(narrowed, original.type()).value(), original.value());
   }

@@ -64,7 +64,9 @@ public final class ConstantFolder {
               ? Expressions.TRUE
               : Expressions.createDisjunction(removeAll(call.arguments(), Expressions.FALSE));
       default ->
-          hasOnlyConstantArguments(call) ? evaluate(call) : ComparisonSimplifier.simplify(call);
+          hasOnlyConstantArguments(call)
+              ? evaluateCall(call)
+              : ComparisonSimplifier.simplifyCall(call);
     };
   }
 
@@ -112,7 +114,7 @@ public final class ConstantFolder {
     return true;
   }
 
-  private static Expr evaluate(Expr.Call call) {
+  private static Expr evaluateCall(Expr.Call call) {
     if (call.function().equals("cast")) {
       return castConstant((Constant) call.arguments().getFirst(), call.type());
     }

@@ -26,7 +26,7 @@ final class DerivedFunctions {
 
   private DerivedFunctions() {}
 
-  static @Nullable Definition find(String name, List<Expr> arguments) {
+  static @Nullable Definition findDefinition(String name, List<Expr> arguments) {
     boolean mayBeTime = arguments.size() == 1 && !Types.isTemporal(arguments.getFirst().type());
     Definition overload = mayBeTime ? DEFINITIONS.get(new Key(name + " of time", 1)) : null;
     return overload == null ? DEFINITIONS.get(new Key(name, arguments.size())) : overload;

@@ -12,8 +12,6 @@ import java.util.List;
 
 /** The type names of CAST and CONVERT. */
 public final class ExplicitCasts {
-  /** Doris's meaning of DECIMAL without a precision. */
-  private static final DataType DEFAULT_DECIMAL = Types.createDecimal(38, 9);
 
   private ExplicitCasts() {}
 
@@ -56,7 +54,7 @@ public final class ExplicitCasts {
       case "double", "real" -> Types.DOUBLE;
       case "decimal", "decimalv3", "numeric" ->
           arguments.isEmpty()
-              ? DEFAULT_DECIMAL
+              ? SqlTypes.DEFAULT_DECIMAL
               : Types.createDecimal(
                   arguments.getFirst(), arguments.size() < 2 ? 0 : arguments.getLast());
       case "date", "datev2" -> Types.DATE;

@@ -60,14 +60,14 @@ public final class Expressions {
   }
 
   public static Expr createConjunction(List<Expr> operands) {
-    return operands.isEmpty() ? TRUE : combine("and", operands);
+    return operands.isEmpty() ? TRUE : combineOperands("and", operands);
   }
 
   public static Expr createDisjunction(List<Expr> operands) {
-    return operands.isEmpty() ? FALSE : combine("or", operands);
+    return operands.isEmpty() ? FALSE : combineOperands("or", operands);
   }
 
-  private static Expr combine(String function, List<Expr> operands) {
+  private static Expr combineOperands(String function, List<Expr> operands) {
     return operands.size() == 1
         ? operands.getFirst()
         : new Expr.Call(function, Types.BOOLEAN, operands);
@@ -95,18 +95,18 @@ public final class Expressions {
     return mapColumns(expression, index -> index + offset);
   }
 
-  public static List<Expr> concat(List<Expr> first, List<Expr> second) {
+  public static List<Expr> concatLists(List<Expr> first, List<Expr> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /** Replaces the outermost parts of {@code expression} that are keys of {@code replacements}. */
-  public static Expr substitute(Expr expression, Map<Expr, Expr> replacements) {
+  public static Expr replaceParts(Expr expression, Map<Expr, Expr> replacements) {
     Expr replacement = replacements.get(expression);
     if (replacement != null) {
       return replacement;
     }
     return expression instanceof Expr.Call call
-        ? mapArguments(call, argument -> substitute(argument, replacements))
+        ? mapArguments(call, argument -> replaceParts(argument, replacements))
         : expression;
   }
 

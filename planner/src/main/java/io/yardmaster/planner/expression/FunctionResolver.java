@@ -32,9 +32,9 @@ public final class FunctionResolver {
   }
 
   public Expr resolveCall(String name, List<Expr> arguments) {
-    DerivedFunctions.Definition definition = DerivedFunctions.find(name, arguments);
+    DerivedFunctions.Definition definition = DerivedFunctions.findDefinition(name, arguments);
     if (definition != null) {
-      return expand(definition.body(), definition, arguments);
+      return expandDefinition(definition.body(), definition, arguments);
     }
     return switch (name) {
       case "equal",
@@ -75,18 +75,21 @@ public final class FunctionResolver {
     };
   }
 
-  private Expr expand(
+  private Expr expandDefinition(
       SqlExpression body, DerivedFunctions.Definition definition, List<Expr> arguments) {
     return switch (body) {
       case SqlExpression.Constant constant -> createConstant(constant.value());
       case SqlExpression.Variable variable ->
           slots.createPlaceholder(new SlotSource.VariableValue(variable));
       case SqlExpression.Cast cast ->
-          ExplicitCasts.resolveCast(expand(cast.operand(), definition, arguments), cast, this);
+          ExplicitCasts.resolveCast(
+              expandDefinition(cast.operand(), definition, arguments), cast, this);
       case SqlExpression.Call call ->
           resolveCall(
               call.name(),
-              call.arguments().stream().map(part -> expand(part, definition, arguments)).toList());
+              call.arguments().stream()
+                  .map(part -> expandDefinition(part, definition, arguments))
+                  .toList());
       default -> arguments.get(definition.parameters().indexOf(body));
     };
   }

@@ -11,6 +11,10 @@ import io.yardmaster.protocol.TypeKind;
  * to a BIGINT of microseconds, and any DATETIME to the engine's.
  */
 public final class SqlTypes {
+  /** Doris's meaning of DECIMAL without a precision. */
+  public static final DataType DEFAULT_DECIMAL =
+      Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 9);
+
   public static final int MAX_FRACTION_DIGITS = 6;
 
   /** The digits of a value that has none or six, such as one that was parsed from a column. */

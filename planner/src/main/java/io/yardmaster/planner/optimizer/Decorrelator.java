@@ -1,6 +1,6 @@
 package io.yardmaster.planner.optimizer;
 
-import static io.yardmaster.planner.expression.Expressions.concat;
+import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 
 import io.yardmaster.engine.expression.Expr;
@@ -94,8 +94,9 @@ public final class Decorrelator {
   }
 
   private RelNode appendColumn(RelNode joined, Expr value) {
-    Expr resolved = Expressions.substitute(value, correlation.getOuterColumns());
-    return algebra.project(joined, concat(Algebra.getColumns(outer), List.of(resolved)));
+    Expr resolved = Expressions.replaceParts(value, correlation.getOuterColumns());
+    return algebra.createProjection(
+        joined, concatLists(Algebra.getColumns(outer), List.of(resolved)));
   }
 
   private RelNode join(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {
@@ -103,11 +104,11 @@ public final class Decorrelator {
     List<Expr> condition = new ArrayList<>(conjuncts);
     for (Expr predicate : right.predicates()) {
       condition.add(
-          Expressions.substitute(
+          Expressions.replaceParts(
               Expressions.shiftColumns(predicate, Algebra.getWidth(outer)),
               correlation.getOuterColumns()));
     }
-    return algebra.join(type, outer, right.node(), condition);
+    return algebra.createJoin(type, outer, right.node(), condition);
   }
 
   /** A row that a predicate removes from the subquery must not make the mark NULL. */
@@ -125,7 +126,7 @@ public final class Decorrelator {
         predicates.add(createCall("coalesce", predicate, Expressions.FALSE));
       }
     }
-    return new PulledUp(algebra.filter(subquery.node(), filters), predicates);
+    return new PulledUp(algebra.createFilter(subquery.node(), filters), predicates);
   }
 
   private @Nullable PulledUp pullUp(RelNode node) {
@@ -151,7 +152,7 @@ public final class Decorrelator {
     for (Expr conjunct : converter.toEngine(filter.getCondition()).getConjuncts()) {
       (correlation.isUsedBy(conjunct) ? correlated : local).add(conjunct);
     }
-    return new PulledUp(algebra.filter(input.node(), local), correlated);
+    return new PulledUp(algebra.createFilter(input.node(), local), correlated);
   }
 
   private @Nullable PulledUp pullUpThroughProject(Project project) {
@@ -161,7 +162,8 @@ public final class Decorrelator {
     }
     List<Expr> columns = converter.toEngine(project.getProjects());
     return new PulledUp(
-        algebra.project(input.node(), concat(columns, Algebra.getColumns(input.node()))),
+        algebra.createProjection(
+            input.node(), concatLists(columns, Algebra.getColumns(input.node()))),
         input.predicates().stream()
             .map(predicate -> Expressions.shiftColumns(predicate, columns.size()))
             .toList());
@@ -189,7 +191,7 @@ public final class Decorrelator {
     int addedKeyCount = keys.size();
     List<Expr> inputColumns = Algebra.getColumns(input.node());
     aggregate.getGroupSet().forEach(index -> keys.add(inputColumns.get(index)));
-    RelNode grouped = algebra.aggregate(input.node(), keys, Algebra.getAggregates(aggregate));
+    RelNode grouped = algebra.createAggregate(input.node(), keys, Algebra.getAggregates(aggregate));
     return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
   }
 
@@ -215,6 +217,6 @@ public final class Decorrelator {
   private RelNode moveLeadingColumnsToEnd(RelNode node, int columnCount) {
     List<Expr> columns = new ArrayList<>(Algebra.getColumns(node));
     Collections.rotate(columns, -columnCount);
-    return algebra.project(node, columns);
+    return algebra.createProjection(node, columns);
   }
 }

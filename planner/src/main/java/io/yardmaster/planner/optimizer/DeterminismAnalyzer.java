@@ -1,6 +1,6 @@
 package io.yardmaster.planner.optimizer;
 
-import static io.yardmaster.planner.expression.Expressions.concat;
+import static io.yardmaster.planner.expression.Expressions.concatLists;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
@@ -148,7 +148,7 @@ final class DeterminismAnalyzer {
     List<Optional<String>> columns = new ArrayList<>();
     keys.forEach(key -> columns.add(input.findCause(List.of(key))));
     for (AggregateExpression call : Algebra.getAggregates(aggregate)) {
-      List<Expr> operands = concat(call.arguments(), getExpressions(call.orderBy()));
+      List<Expr> operands = concatLists(call.arguments(), getExpressions(call.orderBy()));
       columns.add(input.findMultisetCause(operands).or(() -> findOrderDependence(call)));
     }
     return new Causes(keys.isEmpty() ? Optional.empty() : input.findMultisetCause(keys), columns);
@@ -193,7 +193,7 @@ final class DeterminismAnalyzer {
 
   private static Optional<String> findWindowCause(WindowExpression window, Causes input) {
     List<Expr> keys = getKeys(window);
-    Optional<String> operandCause = input.findCause(concat(keys, window.arguments()));
+    Optional<String> operandCause = input.findCause(concatLists(keys, window.arguments()));
     if (operandCause.isPresent()) {
       return operandCause;
     }
@@ -249,7 +249,7 @@ final class DeterminismAnalyzer {
   }
 
   private static List<Expr> getKeys(WindowExpression window) {
-    return concat(window.partitionBy(), getExpressions(window.orderBy()));
+    return concatLists(window.partitionBy(), getExpressions(window.orderBy()));
   }
 
   private static Optional<String> findFirstCause(Stream<Optional<String>> causes) {

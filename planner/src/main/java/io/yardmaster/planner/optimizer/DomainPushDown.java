@@ -1,6 +1,6 @@
 package io.yardmaster.planner.optimizer;
 
-import static io.yardmaster.planner.expression.Expressions.concat;
+import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 
 import io.yardmaster.common.ErrorCode;
@@ -89,7 +89,7 @@ final class DomainPushDown {
         && Algebra.getColumns(join.getLeft()).containsAll(values)) {
       return createDomain(algebra, join.getLeft(), values);
     }
-    return algebra.aggregate(removeLimits(source), values, List.of());
+    return algebra.createAggregate(removeLimits(source), values, List.of());
   }
 
   /**
@@ -122,18 +122,19 @@ final class DomainPushDown {
   /** Returns each domain value followed by each row that {@code node} has for that value. */
   RelNode pushInto(RelNode node) {
     if (!correlation.isUsedBy(node)) {
-      return algebra.join(JoinRelType.INNER, domain, node, List.of());
+      return algebra.createJoin(JoinRelType.INNER, domain, node, List.of());
     }
     return switch (node) {
       case Filter filter ->
-          algebra.filter(
+          algebra.createFilter(
               pushInto(filter.getInput()),
-              List.of(rewrite(converter.toEngine(filter.getCondition()))));
+              List.of(rewriteNode(converter.toEngine(filter.getCondition()))));
       case Project project -> pushIntoProject(project);
       case Aggregate aggregate -> pushIntoAggregate(aggregate);
       case Sort sort -> pushIntoSort(sort);
       case Join join -> pushIntoJoin(join);
-      case Union union -> algebra.unionAll(union.getInputs().stream().map(this::pushInto).toList());
+      case Union union ->
+          algebra.createUnionAll(union.getInputs().stream().map(this::pushInto).toList());
       default -> throw new IllegalArgumentException("Unexpected operator=" + node);
     };
   }
@@ -149,7 +150,7 @@ final class DomainPushDown {
               prependDomain(window.partitionBy()),
               rewriteSortKeys(window.orderBy())));
     }
-    return algebra.project(
+    return algebra.createProjection(
         algebra.appendWindows(pushInto(project.getInput()), windows),
         prependDomain(projection.expressions()));
   }
@@ -166,18 +167,19 @@ final class DomainPushDown {
               call.distinct(),
               rewriteSortKeys(call.orderBy())));
     }
-    RelNode grouped = algebra.aggregate(pushInto(aggregate.getInput()), prependDomain(keys), calls);
+    RelNode grouped =
+        algebra.createAggregate(pushInto(aggregate.getInput()), prependDomain(keys), calls);
     if (!keys.isEmpty()) {
       return grouped;
     }
     int domainWidth = domainColumns.size();
-    return algebra.project(
-        algebra.join(
+    return algebra.createProjection(
+        algebra.createJoin(
             JoinRelType.LEFT,
             domain,
             grouped,
             Algebra.matchLeadingColumns(domainColumns, domainWidth)),
-        concat(domainColumns, readOuterJoinedCalls(aggregate, 2 * domainWidth)));
+        concatLists(domainColumns, readOuterJoinedCalls(aggregate, 2 * domainWidth)));
   }
 
   /**
@@ -210,15 +212,16 @@ final class DomainPushDown {
         List.of(
             createCall("greater", rowNumber, offset),
             createCall("less_or_equal", createCall("subtract", rowNumber, offset), limit));
-    return algebra.project(algebra.filter(numbered, bounds), Algebra.getColumns(input));
+    return algebra.createProjection(
+        algebra.createFilter(numbered, bounds), Algebra.getColumns(input));
   }
 
   private RelNode pushIntoJoin(Join join) {
     JoinRelType type = join.getJoinType();
     RelNode left = pushInto(join.getLeft());
-    Expr condition = rewrite(converter.toEngine(join.getCondition()));
+    Expr condition = rewriteNode(converter.toEngine(join.getCondition()));
     if (!correlation.isUsedBy(join.getRight()) && !type.generatesNullsOnLeft()) {
-      return algebra.join(type, left, join.getRight(), List.of(condition));
+      return algebra.createJoin(type, left, join.getRight(), List.of(condition));
     }
     int leftWidth = Algebra.getWidth(left);
     int domainWidth = domainColumns.size();
@@ -226,7 +229,7 @@ final class DomainPushDown {
     conjuncts.add(
         Expressions.mapColumns(
             condition, index -> index < leftWidth ? index : index + domainWidth));
-    RelNode joined = algebra.join(type, left, pushInto(join.getRight()), conjuncts);
+    RelNode joined = algebra.createJoin(type, left, pushInto(join.getRight()), conjuncts);
     if (!type.projectsRight()) {
       return joined;
     }
@@ -237,24 +240,24 @@ final class DomainPushDown {
         columns.set(index, createCall("coalesce", columns.get(index), rightDomainColumn));
       }
     }
-    return algebra.project(joined, columns);
+    return algebra.createProjection(joined, columns);
   }
 
   private List<Expr> prependDomain(List<Expr> expressions) {
-    return concat(domainColumns, rewriteAll(expressions));
+    return concatLists(domainColumns, rewriteAll(expressions));
   }
 
   private List<SortExpression> rewriteSortKeys(List<SortExpression> keys) {
-    return keys.stream().map(key -> key.mapExpression(this::rewrite)).toList();
+    return keys.stream().map(key -> key.mapExpression(this::rewriteNode)).toList();
   }
 
   private List<Expr> rewriteAll(List<Expr> expressions) {
-    return expressions.stream().map(this::rewrite).toList();
+    return expressions.stream().map(this::rewriteNode).toList();
   }
 
   /** Adapts {@code expression} to an input that now starts with the domain's columns. */
-  private Expr rewrite(Expr expression) {
-    return Expressions.substitute(
+  private Expr rewriteNode(Expr expression) {
+    return Expressions.replaceParts(
         Expressions.shiftColumns(expression, domainColumns.size()), domainColumnsByPlaceholder);
   }
 }

@@ -44,8 +44,8 @@ final class PredicatePushDown {
   }
 
   // Both rules would rewrite a = x AND a = y to a = x AND x = y. That keeps TRUE but exchanges
-  // FALSE
-  // and NULL, which changes the result of a mark join. JoinGraph infers equalities for inner joins.
+  // FALSE and NULL, which changes the result of a mark join. JoinGraph infers equalities for inner
+  // joins.
 
   private static final class FilterIntoJoin extends FilterIntoJoinRule {
     FilterIntoJoin() {

@@ -56,7 +56,7 @@ final class SemiJoinRewriter {
     if (!(left instanceof Join inner && inner.getJoinType() == JoinRelType.INNER)) {
       return isLarger(right, left)
           ? Optional.empty()
-          : Optional.of(algebra.join(JoinRelType.SEMI, left, right, List.of(condition)));
+          : Optional.of(algebra.createJoin(JoinRelType.SEMI, left, right, List.of(condition)));
     }
     int width = Algebra.getWidth(inner);
     List<RelNode> inputs = new ArrayList<>(inner.getInputs());
@@ -105,8 +105,8 @@ final class SemiJoinRewriter {
               new ColumnReference(leftWidth + rightKeys.findOrAdd(rightKey), rightKey.type())));
     }
     RelNode distinctKeys =
-        algebra.aggregate(join.getRight(), rightKeys.getExpressions(), List.of());
-    return algebra.join(join.getJoinType(), join.getLeft(), distinctKeys, conjuncts);
+        algebra.createAggregate(join.getRight(), rightKeys.getExpressions(), List.of());
+    return algebra.createJoin(join.getJoinType(), join.getLeft(), distinctKeys, conjuncts);
   }
 
   private boolean isLarger(RelNode first, RelNode second) {

@@ -8,13 +8,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a query's result.
  *
+ * @param tableAlias the name that the query gives the column's table; empty for an expression
  * @param origin the stored column whose values it repeats. An outer join may still add NULLs.
- * @param fractionDigits the digits with which every value of a DATETIME is printed, if declared
+ * @param fractionDigits the digits of a DATETIME, unless they vary
  */
 public record ResultColumn(
-    String name, DataType type, @Nullable Origin origin, OptionalInt fractionDigits) {
-  public ResultColumn(String name, DataType type, @Nullable Origin origin) {
-    this(name, type, origin, OptionalInt.empty());
+    String name,
+    DataType type,
+    String tableAlias,
+    @Nullable Origin origin,
+    OptionalInt fractionDigits) {
+  public ResultColumn(String name, DataType type) {
+    this(name, type, "", null, OptionalInt.empty());
   }
 
   /** A column of a stored table. */

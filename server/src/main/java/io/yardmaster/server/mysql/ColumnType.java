@@ -1,6 +1,7 @@
 package io.yardmaster.server.mysql;
 
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.DataType;
 
@@ -56,7 +57,8 @@ record ColumnType(int code, int length, int decimals) {
               NEW_DECIMAL, type.getPrecision() + (type.getScale() > 0 ? 2 : 1), type.getScale());
       case DATE -> new ColumnType(DATE, 10, 0);
       case DATETIME ->
-          new ColumnType(DATETIME, 26, origin == null ? 6 : origin.getDatetimePrecision());
+          new ColumnType(
+              DATETIME, 26, column.fractionDigits().orElse(SqlTypes.MAX_FRACTION_DIGITS));
       default ->
           new ColumnType(
               VAR_STRING,

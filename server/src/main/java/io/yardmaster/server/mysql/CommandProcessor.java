@@ -9,6 +9,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.SqlSession;
+import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.StatementRequest;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.session.SystemVariables;
@@ -137,7 +138,7 @@ final class CommandProcessor implements AutoCloseable {
   }
 
   private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
-    ResponseWriter.StatementResponse response = responses.beginResponse(format);
+    ResponseWriter.StatementResponse response = responses.beginResponse(format, getStatus());
     StatementResult result = session.executeStatement(request, response);
     response.finishResponse(result, getStatus() | extraStatus);
   }
@@ -155,7 +156,7 @@ final class CommandProcessor implements AutoCloseable {
         ++lastStatementId,
         new PreparedStatement(
             text, session.getState().getDatabase(), resources.preparedStatementMemory()));
-    responses.writePrepareOk(lastStatementId, text.parameterCount(), columns);
+    responses.writePrepareOk(lastStatementId, text.parameterCount(), columns, getStatus());
   }
 
   private PreparedStatement getPreparedStatement(int statementId) {
@@ -190,8 +191,9 @@ final class CommandProcessor implements AutoCloseable {
   }
 
   private int getStatus() {
-    return session.getState().getVariables().isEnabled(SystemVariables.AUTOCOMMIT)
-        ? ResponseWriter.STATUS_AUTOCOMMIT
-        : 0;
+    Session state = session.getState();
+    boolean isAutocommit = state.getVariables().isEnabled(SystemVariables.AUTOCOMMIT);
+    return (isAutocommit ? ResponseWriter.STATUS_AUTOCOMMIT : 0)
+        | (state.isInTransaction() ? ResponseWriter.STATUS_IN_TRANSACTION : 0);
   }
 }

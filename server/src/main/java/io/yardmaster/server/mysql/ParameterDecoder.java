@@ -1,6 +1,5 @@
 package io.yardmaster.server.mysql;
 
-import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.netty.buffer.ByteBuf;
@@ -11,12 +10,15 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the binary parameter values of {@code COM_STMT_EXECUTE}. */
 final class ParameterDecoder {
   private static final int UNSIGNED_FLAG = 0x8000;
+  private static final int MAX_TEMPORAL_LENGTH = 12;
 
   /** Bounded, because BigDecimal takes quadratic time to parse digits and to apply an exponent. */
   private static final Pattern DECIMAL_TEXT =
@@ -40,7 +42,7 @@ final class ParameterDecoder {
       case ColumnType.DOUBLE -> input.readDoubleLE();
       case ColumnType.DATE -> readDateTime(input).toLocalDate();
       case ColumnType.DATETIME, ColumnType.TIMESTAMP -> readDateTime(input);
-      case ColumnType.TIME -> throw createUnsupportedError("A parameter of type TIME");
+      case ColumnType.TIME -> readTime(input);
       case ColumnType.DECIMAL, ColumnType.NEW_DECIMAL -> readDecimal(input);
       default -> WireFormat.readText(WireFormat.readLengthEncoded(input));
     };
@@ -57,9 +59,30 @@ final class ParameterDecoder {
     return value.setScale(Math.max(0, value.scale()));
   }
 
+  /** Returns the text of a TIME, which the planner converts where it needs one. */
+  private static String readTime(ByteBuf input) {
+    ByteBuf fields = readTemporalFields(input);
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%s%02d:%02d:%02d",
+            fields.readBoolean() ? "-" : "",
+            TimeUnit.DAYS.toHours(fields.readUnsignedIntLE()) + fields.readUnsignedByte(),
+            fields.readUnsignedByte(),
+            fields.readUnsignedByte());
+    long micros = fields.readUnsignedIntLE();
+    return micros == 0 ? text : String.format(Locale.ROOT, "%s.%06d", text, micros);
+  }
+
   /** The encoding omits trailing fields that are zero. */
+  private static ByteBuf readTemporalFields(ByteBuf input) {
+    return Unpooled.buffer()
+        .writeBytes(input, input.readUnsignedByte())
+        .writeZero(MAX_TEMPORAL_LENGTH);
+  }
+
   private static LocalDateTime readDateTime(ByteBuf input) {
-    ByteBuf fields = Unpooled.buffer().writeBytes(input, input.readUnsignedByte()).writeZero(11);
+    ByteBuf fields = readTemporalFields(input);
     try {
       return LocalDateTime.of(
               fields.readUnsignedShortLE(),

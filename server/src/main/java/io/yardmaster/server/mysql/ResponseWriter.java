@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Writes OK, ERR and result set packets. */
 final class ResponseWriter {
+  static final int STATUS_IN_TRANSACTION = 0x0001;
   static final int STATUS_AUTOCOMMIT = 0x0002;
   static final int STATUS_MORE_RESULTS = 0x0008;
 
@@ -33,7 +34,7 @@ final class ResponseWriter {
   private static final int COLUMN_FIXED_FIELDS_LENGTH = 12;
 
   private static final int MAX_MESSAGE_LENGTH = 2_000;
-  private static final ResultColumn PARAMETER_COLUMN = new ResultColumn("?", Types.STRING, null);
+  private static final ResultColumn PARAMETER_COLUMN = new ResultColumn("?", Types.STRING);
   private static final ResultColumn.Origin NO_ORIGIN =
       new ResultColumn.Origin("", "", ColumnDefinition.getDefaultInstance());
 
@@ -48,10 +49,12 @@ final class ResponseWriter {
   /** Writes the response to one statement: a result set if it has columns, and otherwise OK. */
   final class StatementResponse implements ResultSink {
     private final RowFormat format;
+    private final int initialStatus;
     private List<ColumnType> types = List.of();
 
-    private StatementResponse(RowFormat format) {
+    private StatementResponse(RowFormat format, int initialStatus) {
       this.format = format;
+      this.initialStatus = initialStatus;
     }
 
     @Override
@@ -59,7 +62,7 @@ final class ResponseWriter {
       types = columns.stream().map(ColumnType::fromColumn).toList();
       WireFormat.writeLength(packets.beginPacket(), columns.size());
       packets.endPacket();
-      writeColumnBlock(columns);
+      writeColumnBlock(columns, initialStatus);
     }
 
     @Override
@@ -81,8 +84,8 @@ final class ResponseWriter {
     }
   }
 
-  StatementResponse beginResponse(RowFormat format) {
-    return new StatementResponse(format);
+  StatementResponse beginResponse(RowFormat format, int status) {
+    return new StatementResponse(format, status);
   }
 
   void writeOk(StatementResult result, int status) {
@@ -98,7 +101,7 @@ final class ResponseWriter {
     }
   }
 
-  void writePrepareOk(int statementId, int parameterCount, List<ResultColumn> columns) {
+  void writePrepareOk(int statementId, int parameterCount, List<ResultColumn> columns, int status) {
     packets
         .beginPacket()
         .writeByte(OK_HEADER)
@@ -107,8 +110,8 @@ final class ResponseWriter {
         .writeShortLE(parameterCount)
         .writeZero(3); // A filler and the warning count.
     packets.endPacket();
-    writeColumnBlock(Collections.nCopies(parameterCount, PARAMETER_COLUMN));
-    writeColumnBlock(columns);
+    writeColumnBlock(Collections.nCopies(parameterCount, PARAMETER_COLUMN), status);
+    writeColumnBlock(columns, status);
   }
 
   void writeFieldList(List<ResultColumn> columns, int status) {
@@ -157,13 +160,13 @@ final class ResponseWriter {
     packets.endPacket();
   }
 
-  private void writeColumnBlock(List<ResultColumn> columns) {
+  private void writeColumnBlock(List<ResultColumn> columns, int status) {
     for (ResultColumn column : columns) {
       beginColumnPacket(column);
       packets.endPacket();
     }
     if (!columns.isEmpty() && !handshake.getCapabilities().contains(Capabilities.DEPRECATE_EOF)) {
-      writeEndOfRows(STATUS_AUTOCOMMIT);
+      writeEndOfRows(status);
     }
   }
 
@@ -176,7 +179,7 @@ final class ResponseWriter {
         List.of(
             "def",
             origin.database(),
-            origin.table(),
+            column.tableAlias(),
             origin.table(),
             column.name(),
             origin.definition().getName())) {

@@ -14,6 +14,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.ColumnDefinitionOrBuilder;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnTypes {
   private static final int MAX_CHAR_LENGTH = 255;
   private static final int MAX_VARCHAR_LENGTH = 65_533;
-  private static final int MAX_DATETIME_PRECISION = 6;
-  private static final int DEFAULT_DECIMAL_SCALE = 9;
 
   private ColumnTypes() {}
 
@@ -74,7 +73,7 @@ public final class ColumnTypes {
   /** Returns a column that can hold every value of {@code type}. */
   public static ColumnDefinition.Builder describeType(DataType type) {
     return switch (type.getKind()) {
-      case DATETIME -> describeDateTime(MAX_DATETIME_PRECISION);
+      case DATETIME -> describeDateTime(SqlTypes.MAX_FRACTION_DIGITS);
       case STRING -> createColumn(type, "text");
       default -> createColumn(type, Types.format(type).toLowerCase(Locale.ROOT));
     };
@@ -141,7 +140,8 @@ public final class ColumnTypes {
 
   private static DataType resolveDecimal(List<Integer> arguments) {
     int precision = Iterables.getFirst(arguments, Types.MAX_DECIMAL_PRECISION);
-    int scale = arguments.isEmpty() ? DEFAULT_DECIMAL_SCALE : Iterables.get(arguments, 1, 0);
+    int scale =
+        arguments.isEmpty() ? SqlTypes.DEFAULT_DECIMAL.getScale() : Iterables.get(arguments, 1, 0);
     checkValid(
         precision >= 1 && precision <= Types.MAX_DECIMAL_PRECISION && scale <= precision,
         "Invalid DECIMAL(%d,%d): expected a precision of 1 to %d, and a scale up to the precision",
@@ -153,10 +153,10 @@ public final class ColumnTypes {
 
   private static ColumnDefinition.Builder describeDateTime(int precision) {
     checkValid(
-        precision <= MAX_DATETIME_PRECISION,
+        precision <= SqlTypes.MAX_FRACTION_DIGITS,
         "Invalid DATETIME(%d): expected a precision of 0 to %d",
         precision,
-        MAX_DATETIME_PRECISION);
+        SqlTypes.MAX_FRACTION_DIGITS);
     return createColumn(Types.DATETIME, precision == 0 ? "datetime" : "datetime(" + precision + ")")
         .setDatetimePrecision(precision);
   }

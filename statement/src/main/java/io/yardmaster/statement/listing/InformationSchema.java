@@ -153,7 +153,7 @@ final class InformationSchema {
         .addNulls(Types.BIGINT, "CHECKSUM")
         .addText("CREATE_OPTIONS", _ -> "")
         .addText("TABLE_COMMENT", Relation::getComment)
-        .build(catalog::listAllRelations);
+        .buildFiltered(catalog::listAllRelations);
   }
 
   private static VirtualTable listColumns(VisibleCatalog catalog) {
@@ -189,7 +189,7 @@ final class InformationSchema {
         .addText("PRIVILEGES", _ -> "")
         .addText("COLUMN_COMMENT", column -> column.definition().getComment())
         .addText("GENERATION_EXPRESSION", _ -> "")
-        .build(catalog::listAllColumns);
+        .buildFiltered(catalog::listAllColumns);
   }
 
   private static VirtualTable listStatistics(VisibleCatalog catalog) {
@@ -206,7 +206,7 @@ final class InformationSchema {
         .addText("INDEX_TYPE", _ -> "BTREE")
         .addText("COMMENT", _ -> "")
         .addText("INDEX_COMMENT", _ -> "")
-        .build(() -> catalog.listAllRelations().flatMap(catalog::listPrimaryKey));
+        .buildFiltered(filter -> catalog.listAllRelations(filter).flatMap(catalog::listPrimaryKey));
   }
 
   private static VirtualTable listViews(VisibleCatalog catalog) {
@@ -220,10 +220,10 @@ final class InformationSchema {
         .addText("SECURITY_TYPE", _ -> "DEFINER")
         .addText("CHARACTER_SET_CLIENT", _ -> SystemVariables.CHARACTER_SET)
         .addText("COLLATION_CONNECTION", _ -> SystemVariables.COLLATION)
-        .build(
-            () ->
+        .buildFiltered(
+            filter ->
                 catalog
-                    .listAllRelations()
+                    .listAllRelations(filter)
                     .filter(relation -> relation.content() instanceof CatalogRelation.View));
   }
 
@@ -248,10 +248,10 @@ final class InformationSchema {
         .addText(
             "PARTITION_DESCRIPTION",
             row -> TablePrinter.formatPartitionValues(row.getPartition(), row.getColumns()))
-        .build(
-            () ->
+        .buildFiltered(
+            filter ->
                 catalog
-                    .listAllRelations()
+                    .listAllRelations(filter)
                     .flatMap(
                         relation ->
                             relation.content() instanceof CatalogRelation.StoredTable(Table table)

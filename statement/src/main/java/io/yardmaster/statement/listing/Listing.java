@@ -5,10 +5,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.context.RowFilter;
 import io.yardmaster.protocol.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,13 @@ public final class Listing<T> {
   }
 
   public VirtualTable build(Supplier<Stream<T>> items) {
-    return new VirtualTable(List.copyOf(columns), () -> items.get().map(this::createRow).toList());
+    return buildFiltered(_ -> items.get());
+  }
+
+  /** Like {@link #build}, for a table that saves work by leaving out what the query excludes. */
+  VirtualTable buildFiltered(Function<RowFilter, Stream<T>> items) {
+    return new VirtualTable(
+        List.copyOf(columns), filter -> items.apply(filter).map(this::createRow).toList());
   }
 
   @CanIgnoreReturnValue

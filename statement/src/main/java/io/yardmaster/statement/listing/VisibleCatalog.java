@@ -16,6 +16,7 @@ import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.StoredTable;
 import io.yardmaster.planner.context.CatalogRelation.View;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.planner.context.RowFilter;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.DataType;
@@ -118,7 +119,7 @@ public final class VisibleCatalog {
     if (!TableName.isInformationSchema(name.database())) {
       context.getIdentity().checkCanSee(context.getImage(), name.database(), name.table());
     }
-    return new Relation(name, lookUpRelation(name));
+    return createRelation(name);
   }
 
   Table getTable(TableName name) {
@@ -137,11 +138,24 @@ public final class VisibleCatalog {
         .sorted();
   }
 
-  Stream<Relation> listAllRelations() {
-    return listDatabases().flatMap(this::listRelations);
+  /** Applies {@code filter} to the columns that name a relation in {@code information_schema}. */
+  Stream<Relation> listAllRelations(RowFilter filter) {
+    return listDatabases()
+        .filter(database -> filter.mayMatch("TABLE_SCHEMA", database))
+        .flatMap(this::listRelationNames)
+        .filter(name -> filter.mayMatch("TABLE_NAME", name.table()))
+        .map(this::createRelation);
   }
 
   Stream<Relation> listRelations(String databaseName) {
+    return listRelationNames(databaseName).map(this::createRelation);
+  }
+
+  private Relation createRelation(TableName name) {
+    return new Relation(name, lookUpRelation(name));
+  }
+
+  private Stream<TableName> listRelationNames(String databaseName) {
     context.checkDatabaseAccess(databaseName);
     Stream<String> names;
     if (TableName.isInformationSchema(databaseName)) {
@@ -152,10 +166,7 @@ public final class VisibleCatalog {
           Stream.concat(database.tableIds().keySet().stream(), database.views().keySet().stream())
               .filter(name -> context.getIdentity().canSee(context.getImage(), databaseName, name));
     }
-    return names
-        .sorted()
-        .map(name -> new TableName(databaseName, name))
-        .map(name -> new Relation(name, lookUpRelation(name)));
+    return names.sorted().map(name -> new TableName(databaseName, name));
   }
 
   Stream<RelationColumn> listColumns(Relation relation) {
@@ -197,8 +208,8 @@ public final class VisibleCatalog {
   }
 
   /** A view whose tables were dropped or changed has no columns, and must not fail the listing. */
-  Stream<RelationColumn> listAllColumns() {
-    return listAllRelations()
+  Stream<RelationColumn> listAllColumns(RowFilter filter) {
+    return listAllRelations(filter)
         .flatMap(
             relation -> {
               try {

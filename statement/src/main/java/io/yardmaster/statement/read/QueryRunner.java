@@ -8,6 +8,7 @@ import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.context.RowFilter;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.query.QueryExecutor;
@@ -123,10 +124,10 @@ public final class QueryRunner {
   /** Sends all rows of {@code table} without planning. */
   public static StatementResult sendTable(VirtualTable table, ResultSink sink) {
     BatchBuilder rows = new BatchBuilder(table.columns().stream().map(NamedColumn::type).toList());
-    table.rows().get().forEach(row -> rows.appendValues(row.toArray()));
+    table.source().listRows(RowFilter.ALL_ROWS).forEach(row -> rows.appendValues(row.toArray()));
     sink.acceptColumns(
         table.columns().stream()
-            .map(column -> new ResultColumn(column.name(), column.type(), null))
+            .map(column -> new ResultColumn(column.name(), column.type()))
             .toList());
     sink.acceptRows(rows.build());
     return new StatementResult(rows.getRowCount(), "");

@@ -70,7 +70,7 @@ record SessionPlanningContext(
     // without end if it reads information_schema.columns.
     return anonymousRelation instanceof CatalogRelation.View
             && relation instanceof CatalogRelation.VirtualTable table
-        ? new CatalogRelation.VirtualTable(table.columns(), List::of)
+        ? new CatalogRelation.VirtualTable(table.columns(), _ -> List.of())
         : relation;
   }
 }

@@ -114,6 +114,11 @@ public final class Session {
     database = newDatabase;
   }
 
+  /** Returns whether a COMMIT or ROLLBACK is due, which some drivers send only if told so. */
+  public boolean isInTransaction() {
+    return transactionMode != TransactionMode.NONE;
+  }
+
   TransactionMode getTransactionMode() {
     return transactionMode;
   }
