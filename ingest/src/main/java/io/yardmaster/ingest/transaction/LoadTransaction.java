@@ -81,7 +81,6 @@ public final class LoadTransaction {
       Chunk rows,
       List<LoadLabel> labels,
       long deadlineNanos) {
-    context.lastGroupNanos().set(context.loop().nanoTime());
     return begin(context, Kind.GROUP, schema)
         .thenCompose(
             transaction ->

@@ -2,7 +2,6 @@ package io.yardmaster.ingest.transaction;
 
 import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.proto.LoadLabel;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -12,20 +11,12 @@ import java.util.function.LongSupplier;
  * parses and encodes the next chunk while the event loop writes the previous one.
  */
 public final class StreamingTransaction {
-  /** Beside small loads, replicas then work on this one for at most a quarter of the time. */
-  private static final int PAUSE_PER_WRITE_TIME = 3;
-
-  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long RECENT_GROUP_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long MAX_UNPACED_BYTES = 4 << 20;
-
   private final TransactionContext context;
   private final WriteSchema schema;
   private final CommitOptions options;
   private final CompletableFuture<LoadTransaction> transaction;
   private CompletableFuture<?> previousWrite;
   private long chunkNumber;
-  private long writtenBytes;
 
   public StreamingTransaction(
       TransactionContext context, WriteSchema schema, CommitOptions options) {
@@ -46,14 +37,8 @@ public final class StreamingTransaction {
   public void writeRows(PartitionedRows rows, LongSupplier deadline) {
     Chunk chunk = prepareChunk(rows);
     long deadlineNanos = deadline.getAsLong();
-    long startNanos = context.loop().nanoTime();
     previousWrite =
         transaction.thenComposeAsync(open -> open.writeChunk(chunk, deadlineNanos), context.loop());
-    writtenBytes += rows.byteCount();
-    if (writtenBytes > MAX_UNPACED_BYTES
-        && startNanos - context.lastGroupNanos().get() < RECENT_GROUP_NANOS) {
-      previousWrite = previousWrite.thenCompose(_ -> pauseAfterWrite(startNanos));
-    }
   }
 
   /** Blocks like {@link #writeRows}, and then commits asynchronously. */
@@ -81,13 +66,5 @@ public final class StreamingTransaction {
     Chunk chunk = Chunk.Rows.encode(schema, rows, context.getImage(), chunkNumber++);
     Futures.await(previousWrite);
     return chunk;
-  }
-
-  private CompletableFuture<Void> pauseAfterWrite(long startNanos) {
-    long pauseNanos =
-        Math.min(PAUSE_PER_WRITE_TIME * (context.loop().nanoTime() - startNanos), MAX_PAUSE_NANOS);
-    CompletableFuture<Void> pause = new CompletableFuture<>();
-    context.loop().schedule(Duration.ofNanos(pauseNanos), () -> pause.complete(null));
-    return pause;
   }
 }

@@ -19,7 +19,6 @@ import java.util.function.Supplier;
  * What the transactions of one coordinator share. Its methods are thread-safe.
  *
  * @param workers runs computations that would hold up the event loop
- * @param lastGroupNanos when a group of small loads last started
  * @param backgroundBytes the size of the writes that only slow replicas still need
  */
 public record TransactionContext(
@@ -29,7 +28,6 @@ public record TransactionContext(
     PartitionGuard guard,
     VersionGate gate,
     RowsetObserver observer,
-    AtomicLong lastGroupNanos,
     AtomicLong backgroundBytes,
     Duration commitTimeout,
     Duration publishTimeout,
@@ -51,7 +49,6 @@ public record TransactionContext(
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
         new VersionGate(cluster, loop),
         observer,
-        new AtomicLong(loop.nanoTime()),
         new AtomicLong(),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),
