@@ -61,6 +61,8 @@ first visible load (300 nodes, 180,000 tablets, shared 32-core VM at load 22-52)
 are 17 million labels, so by extrapolation five to eight minutes without loads. Pipelining would gain a small factor;
 `adopt preload` moves the labels out of the outage altogether. It was not timed at that size.
 
+With every tablet sampled and the changes below, one more run took 46.0 s and 33.8 s, and the export 17.0 s instead of 18.
+
 ## The operator's interfaces at the customer's size
 
 300 tables, 180,000 tablets with one replica on 3 nodes, one coordinator, and a million random labels for the commands.
