@@ -13,7 +13,7 @@ the next group. The [version budget](version-budget.md) can hold that group long
 | Bad rows, a slow sender | The load joins only once it is whole and valid |
 | A duplicate label | It waits for the first attempt. One that only replay finds aborts the group, and the rest is written again. |
 | A partition that refuses writes | The retry groups only loads with equal partitions |
-| A load over 512 KiB | It takes its own transaction |
+| A load over 1 MiB | It takes its own transaction |
 | A paused gathering coordinator | After a failed probe the load commits where it arrived, with the same attempt id |
 
 ## Gain on one hot table
