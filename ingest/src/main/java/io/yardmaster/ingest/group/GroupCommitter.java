@@ -113,8 +113,11 @@ public final class GroupCommitter implements LoadCommitter {
     long nextCheckDelay = RECHECK_NANOS;
     for (LoadGroup group : queue.findUnblockedGroups()) {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
+      // Pacing alone must not make a load with a short timeout fail.
+      long maxDelayNanos = (group.getFirstLoad().load().deadlineNanos() - arrivalNanos) / 2;
       long remainingNanos =
-          budget.getDelayNanos(group.getPartitionIds(), arrivalNanos) - (nowNanos - arrivalNanos);
+          Math.min(budget.getDelayNanos(group.getPartitionIds(), arrivalNanos), maxDelayNanos)
+              - (nowNanos - arrivalNanos);
       if (remainingNanos <= 0 && !concurrency.requestSlot(tableId, nowNanos)) {
         remainingNanos = ConcurrencyLimit.MAX_WAIT_NANOS - (nowNanos - arrivalNanos);
       }
