@@ -21,7 +21,7 @@ are not sampled; the likely cause is system calls and wake-ups, which cost about
 By thread, on one coordinator at 2,000 look-ups a second without the cache: the sessions' carrier threads 0.6 cores, the
 read barrier's Raft traffic 0.35 on a follower and 0.65 on the master, storage I/O 0.23, and MySQL I/O 0.19.
 
-## Attempts
+## First attempts
 
 6,000 look-ups a second without the cache, 16 nodes, on 11 cores. Three alternating runs; the first two windows of 7 s after
 a warm-up of 15 s, which is too short for the compiler to finish.
@@ -33,10 +33,66 @@ a warm-up of 15 s, which is too short for the compiler to finish.
 | The same, with `-XX:ActiveProcessorCount=4` | 4.5, 4.8, 4.7 | 5.2, 5.1, 5.3 | 37, 13, 15 | 43, 21, 19 |
 
 Batched timers save 5 to 12% by medians. Smaller thread pools save another 11 to 25% where coordinators share a machine with
-nodes. Pruning through a binary tree (58aa16e) tests about 17 bounds instead of 180; it was not measured by itself.
+nodes. Pruning through a binary tree (58aa16e) tests about 17 bounds instead of 180; [query-optimizations.md](query-optimizations.md) has its gain.
 
-## What remains
+## The roofline
 
-A look-up resumes its session's thread three times (request, barrier, reply), and wakes an I/O thread for each of its two
-writes. Running cached look-ups on the I/O threads would remove most of that, at the price of a second, asynchronous
-statement path. It was not built.
+The protocols force one read and one write on each of two sockets, and a share of a read barrier. With every wake-up
+amortized, the I/O threads spend 42 microseconds in the kernel on those, since a loopback write also runs the receiver's TCP
+stack. Planning from the cache takes 3.4. So the floor is about 45, a tenth of what was measured.
+
+A look-up resumes its session's thread three times (request, barrier, reply), and wakes an I/O thread for each read and write.
+async-profiler, which also samples the kernel, showed one more thread: the JDK's timer thread, woken by the two timed waits of
+the virtual thread. In the driver, one generator thread woke a carrier for every query.
+
+## Removing the wake-ups
+
+35,000 look-ups a second offered, without the cache; 300 nodes and 36,000 tablets on a 32-core VM. Each row is **one window of
+5 s**. Microseconds and sleeps (voluntary context switches) are per look-up, for the carriers and the I/O threads together. The
+host was contended in the rows marked \*, most in the first three, which exaggerates the gain of smaller pools.
+
+| Threads of a coordinator | Variant | Achieved | p99, ms | Microseconds | Sleeps |
+|---|---|---|---|---|---|
+| 32 carriers, 8 + 8 I/O \* | | 14,825 | 8,040 | 337 | 2.2 |
+| \* | No JDK timers (bd34494) | 24,863 | 2,742 | 292 | 1.8 |
+| \* | Also: the session writes to its socket | 24,975 | 3,090 | 342 | 2.0 |
+| 32 carriers, 2 + 2 I/O \* | | 29,373 | 1,207 | 232 | 1.5 |
+| | No JDK timers, as in all rows below | 33,875 | 303 | 206 | 1.4 |
+| **4 carriers, 2 + 2 I/O** | | 35,070 | 60 | 187 | 0.7 |
+| | Barriers at least 2 ms apart | 34,592 | 121 | 187 | 0.7 |
+| | Also: always the same replica of a tablet | 34,356 | 183 | 201 | 0.9 |
+| Sessions on 4 MySQL loops, 2 I/O | | 35,005 | 96 | 145 | 0.2 |
+| | Same replica, barriers 2 ms apart | 35,059 | 17 | 185 | 0.6 |
+| | Same replica, barriers 10 ms apart | 34,931 | 100 | 150 | 0.4 |
+
+The wrong guess was that hand-offs are expensive. A hand-off to a *busy* thread is a queue operation; only one to an idle
+thread costs a wake-up. Three coordinators that each sized their pools for 32 cores always had an idle thread. A local
+cluster of 16 nodes or more now tells each its share of the machine (9626a6a), which is 5 of 32 cores. A coordinator that has
+its own machine keeps full pools: its wake-ups use idle cores, and should become rarer as it fills.
+
+| Rejected | Gain | Why not |
+|---|---|---|
+| Sessions on the event loops (5da8d36, removed in 1449284) | At most 40 microseconds, of 820 in all processes | It needs a private constructor of the JDK, and a long parse would stall the loop. It also estimates what a second, asynchronous statement path would gain, so that was not built. |
+| Writing from the session's thread | None | The system call only moves to another thread. |
+| The same replica | 1.1 to 1.4 of the nodes' 16 cores | A hot tablet would use one node instead of three. |
+| Barriers 10 ms apart | 2.3 cores of nodes and 1.8 of coordinators, through larger batches | It caps a closed-loop connection at 100 queries a second. |
+
+The driver got the same treatment (6a48396): from 5,000 arrivals a second on it sends once a millisecond, which counts in the
+latency, and it uses at most 8 carriers. With 6 instead of 32, it took 3.7 to 3.9 cores instead of 5.2.
+
+## Result
+
+`--profile customer --seed 31 --seconds 12 --warm-up-seconds 21` at cbdfce1, three runs of each cache setting, without a
+violation or a refusal. During the first run of each, the VM waited 46 and 15 s for its host's CPUs; during the others, 1 to 3 s.
+
+| Keys, cache | Offered | Achieved | p50, ms | p99, ms | Cores: coordinators, nodes, driver |
+|---|---|---|---|---|---|
+| Uniform, off | 35,000 | 31,832, 35,035, 35,023 | 144, 12, 12 | **1,511**, 101, 97 | 7.9, 17.0, 3.9 |
+| | 45,000 | 38,795, 44,964, 44,963 | 1,123, 29, 32 | **2,078**, 250, 222 | 8.1, 17.8, 3.7 |
+| Zipf, on (71% hits) | 60,000 | 60,090, 60,090, 60,085 | 9, 8, 8 | 67, 138, 121 | 10.3, 10.4, 6.1 |
+| (78% hits) | 80,000 | 51,127, 80,041, 80,073 | 2,533, 312, 286 | **5,030**, 585, 391 | 11.9, 8.9, 7.4 |
+
+Without the cache the limit is the machine, of which the nodes take more than half: 400 to 480 microseconds a look-up. At
+35,000 the coordinators take 225: 95 on the carriers, 51 for storage I/O, 36 for MySQL I/O and at least 23 for barriers. At
+45,000 they take 180, and at 80,000 with the cache 150. The carriers' profile is flat: planning 17%, pruning 16%, starting
+the stage 13%, the lexer 13% and column definitions 10%, on an overloaded 8-core VM.

@@ -40,4 +40,4 @@ everything is slow, from doubling itself. A stage has one timer, not one for eac
 
 On a healthy cluster (40 nodes, 220 queries a second, three alternating runs of 10 s) 0.3 to 0.4% of the fragments were
 hedged. The nodes used 1.9 to 2.0 cores with hedging and 1.9 to 2.1 without, and query p99 was 53 to 67 ms against 58 to 95.
-So it costs nothing measurable. Its own gain with a slow node was not measured: those runs hit their time limit first.
+So it costs nothing measurable. Its gain with a slow node is in [query-optimizations.md](query-optimizations.md).
