@@ -37,7 +37,7 @@ coordinator. Their speed varies, and each figure is from one run. The commands a
 
 Creating the million tablets took 10 s, and preloading 56 million rows 48 s.
 
-## One master
+## One master: the first attempt
 
 Three runs of 90 s in a row, seed 41. The master was killed, or paused, for 25 s from the 21st second.
 
@@ -63,9 +63,32 @@ After the kill, 50 of 270,000 queries got no answer until Connector/J's socket t
 equal the killed coordinator's 1,666 connections, so these were among them, and we infer that their resets were lost. A client
 needs a socket timeout.
 
+## One master: the second attempt
+
+Commit `717f7e7` has `919e348`, which keeps the rowsets that a clone copies from delaying loads, among other changes. The
+cluster was a new one, with a round trip of 5.5 ms. The runs lasted 100 s, and that of the kill 70 s.
+
+| | Load p50, p99 ms | Query p50, p99 ms | Longest stall, ms | Highest rowset count, first and last eighth |
+|---|---|---|---|---|
+| Steady | 80, 208 | 27, 77 | 81 | 123, 371 |
+| Master killed 3 s before the traffic began | 77, 237 | 24, 114 | 137 | 196, 440 |
+| Master paused | 90, **1,238** | 29, 602 | 1,030 | 437, 503 |
+| Master killed | 79, 343 | 24, 147 | 449 | 116, 126 |
+
+The second row was meant to be the kill, and we mistimed it. For the last row the traffic therefore went to 180,000 new
+tablets, beside the million. All 1,224,515 answers were verified.
+
+So one master holds the profile, and both stalls are under 2 s. Two things remain.
+
+- A third of the loads went to the paused process for 25 s, and each waited for the driver's retry after 1 s. That alone puts
+  the p99 above 1 s. For loads sent to the other two it was 842 ms.
+- The highest rowset count did not level off, although the nodes together compacted as much as they published. It rose by 3
+  a second, and by under 1 after three minutes. The throttle never engaged, and 46 rounds of rebalancing did not end it. We
+  did not identify the node.
+
 ## Power loss
 
-One run of 240 s with the same traffic, on 180,000 further tablets, seed 42. A power cut killed all processes of a machine
+On the first cluster, one run of 240 s with the same traffic, on 180,000 further tablets, seed 42. A power cut killed all processes of a machine
 and dropped their unsynced writes. For the second cut we also deleted the watermarks, as a reboot does. For the first we kept
 it, so that the restarted coordinator would have noticed any acknowledged entry missing from its disk. It found none missing.
 
@@ -81,7 +104,7 @@ of the 3.5 million replicas was at its partition's version, with the same rows a
 
 ## Placement groups
 
-Separate databases of 180,000 tablets on the same 1,000 nodes, with the same traffic for 60 s, seed 43.
+Separate databases of 180,000 tablets on the first cluster, with the same traffic for 60 s, seed 43.
 
 | `placement_group_size` | Load p50, p99 ms | Query p50, p99 ms | Cores of nodes, of coordinators | Highest rowset count |
 |---|---|---|---|---|
