@@ -25,7 +25,7 @@ final class PartitionPacer {
   /**
    * One saturated node of three sets the pace only if rebalancing has not relieved it for minutes.
    */
-  private static final double SINGLE_REPLICA_WEIGHT = 0.25;
+  private static final double SINGLE_REPLICA_WEIGHT = 0.5;
 
   /** Counts drop in steps, as merges end. The level follows slowly, which keeps the pace even. */
   private static final double LEVEL_DECAY_SECONDS = 4;
