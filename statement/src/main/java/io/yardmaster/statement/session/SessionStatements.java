@@ -75,6 +75,10 @@ public final class SessionStatements {
       case KillContext kill -> killSession(kill, context);
       default -> throw createUnsupportedError(statement.start.getText());
     }
+    if (context.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)
+        && !session.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)) {
+      endTransaction(/* rollback= */ false, session); // An implicit COMMIT, as in MySQL.
+    }
     session.setVariables(context.getVariables());
   }
 
