@@ -74,4 +74,4 @@ conversions found three silent errors there: `flag > -1` was rewritten to `flag 
 
 A later comparison of 427 expressions over BOOLEAN, DOUBLE, DATE, DATETIME, DECIMAL and string columns with MariaDB found
 differences in invalid values, fractional seconds, the rounding of ties and the types of temporal results.
-[docs/sql.md](../docs/sql.md) lists the main ones.
+[conversions.md](conversions.md) has what came of them.
