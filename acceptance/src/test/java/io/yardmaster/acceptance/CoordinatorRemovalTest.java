@@ -81,6 +81,28 @@ class CoordinatorRemovalTest {
 
   @Test
   @Order(2)
+  @Tag("long")
+  void reopensPortsWhenDropFailsAfterDrain() throws IOException {
+    cluster.start();
+    otherClient.executeSql(
+        "ALTER SYSTEM TRANSFER MASTER TO '%s'"
+            .formatted(cluster.getCoordinators().getFirst().address()));
+    otherClient.executeSql("CREATE TABLE freight.scans LIKE freight.events");
+    try (PendingLoad load = new PendingLoad(voter.client(), "freight", "scans")) {
+      CompletableFuture<Void> drop = startDrop();
+
+      cluster.getProcess(cluster.getCoordinators().get(1)).kill();
+
+      assertThat(load.finishLoad()).contains("\"Success\"");
+      assertThatThrownBy(drop::join).hasMessageContaining("only 1 of the remaining 2 voters");
+    }
+    Polling.requireWithin(
+        TIMEOUT, voter + " to reopen its ports", () -> voter.client().fetchHealth().isAvailable());
+    assertThat(countRows(voter.client())).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  @Order(3)
   void finishesRunningLoadAndQueryAndThenExits() throws IOException, SQLException {
     cluster.start();
     otherClient.executeSql("ALTER SYSTEM TRANSFER MASTER TO '%s'".formatted(voter.address()));
@@ -91,13 +113,7 @@ class CoordinatorRemovalTest {
       statement.setFetchSize(Integer.MIN_VALUE);
       ResultSet rows = statement.executeQuery(LARGE_QUERY);
 
-      CompletableFuture<Void> drop =
-          CompletableFuture.runAsync(
-              () -> otherClient.executeSql(dropStatement), Thread::startVirtualThread);
-      Polling.requireWithin(
-          TIMEOUT,
-          voter + " to close its ports",
-          () -> !voter.client().fetchHealth().isAvailable());
+      CompletableFuture<Void> drop = startDrop();
 
       assertThat(load.finishLoad()).contains("\"Success\"");
       int receivedCount = 0;
@@ -114,12 +130,22 @@ class CoordinatorRemovalTest {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   @Tag("long")
   void startsLocalClusterWithoutWaitingForDroppedVoter() {
     cluster.start();
 
     assertThat(otherClient.executeSql("SHOW FRONTENDS")).hasSize(2);
+  }
+
+  /** Returns once the voter has begun to drain. */
+  private CompletableFuture<Void> startDrop() {
+    CompletableFuture<Void> drop =
+        CompletableFuture.runAsync(
+            () -> otherClient.executeSql(dropStatement), Thread::startVirtualThread);
+    Polling.requireWithin(
+        TIMEOUT, voter + " to close its ports", () -> !voter.client().fetchHealth().isAvailable());
+    return drop;
   }
 
   private static int countRows(CoordinatorClient client) {

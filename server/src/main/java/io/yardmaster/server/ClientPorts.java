@@ -10,29 +10,48 @@ import org.jspecify.annotations.Nullable;
 final class ClientPorts implements AutoCloseable {
   private @Nullable MysqlServer mysql;
   private @Nullable HttpServer http;
-  private volatile boolean closed;
+  private Runnable starter = () -> {};
+  private volatile boolean draining;
+  private boolean closed;
 
-  /** Does nothing after {@link #close}. */
+  /** After {@link #drain}, the ports open only with {@link #reopen}. */
   synchronized void open(Supplier<MysqlServer> mysqlStarter, Supplier<HttpServer> httpStarter) {
-    if (!closed) {
-      mysql = mysqlStarter.get();
-      // HTTP opens last, so that its health checks cover the MySQL port too.
-      http = httpStarter.get();
+    starter =
+        () -> {
+          mysql = mysqlStarter.get();
+          // HTTP opens last, so that its health checks cover the MySQL port too.
+          http = httpStarter.get();
+        };
+    if (!draining) {
+      starter.run();
     }
   }
 
-  /** Returns true from the moment at which {@link #close} starts to drain the connections. */
-  boolean isClosed() {
-    return closed;
+  /** Undoes {@link #drain}. Does nothing after {@link #close}. */
+  synchronized void reopen() {
+    if (draining && !closed) {
+      starter.run();
+      draining = false;
+    }
+  }
+
+  /** Returns true from the start of {@link #drain} until {@link #reopen}. */
+  boolean isDraining() {
+    return draining;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    drain();
   }
 
   /** Drains both ports at once, and returns when their requests have finished. Idempotent. */
-  @Override
-  public synchronized void close() {
-    if (closed) {
+  synchronized void drain() {
+    if (draining) {
       return;
     }
-    closed = true;
+    draining = true;
     Thread mysqlDrain = Thread.startVirtualThread(mysql == null ? () -> {} : mysql::close);
     if (http != null) {
       http.close();

@@ -16,7 +16,6 @@ import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.master.client.MetadataStateMachine;
-import io.yardmaster.master.member.CoordinatorRemoval;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
@@ -26,7 +25,6 @@ import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
-import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
 import io.yardmaster.server.console.ConsoleRoutes;
@@ -51,7 +49,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -88,7 +85,7 @@ public final class Coordinator implements AutoCloseable {
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private final ClientPorts clientPorts = new ClientPorts();
-  private final CountDownLatch removal = new CountDownLatch(1);
+  private final RemovalHandler removalHandler = new RemovalHandler(clientPorts);
   private final WarmUp warmUp = new WarmUp();
   private final CountDownLatch warmUpEnd = new CountDownLatch(1);
 
@@ -119,7 +116,7 @@ public final class Coordinator implements AutoCloseable {
 
   /** Blocks until an operator has dropped this coordinator from the cluster. */
   public void awaitRemoval() {
-    Uninterruptibles.awaitUninterruptibly(removal);
+    removalHandler.awaitRemoval();
     logger.info("Stopping, because this coordinator was dropped from the cluster");
   }
 
@@ -163,7 +160,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private boolean isServing() {
-    return warmUpEnd.getCount() == 0 && !clientPorts.isClosed();
+    return warmUpEnd.getCount() == 0 && !clientPorts.isDraining();
   }
 
   private void serveClients(ClusterContext cluster) {
@@ -193,7 +190,7 @@ public final class Coordinator implements AutoCloseable {
     new MonitoringRoutes(cluster, registry, this::isServing).addRoutes(router);
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
 
-    registerRemovalMethods(cluster.peerServer());
+    removalHandler.registerMethods(cluster);
 
     awaitWarmUp(cluster);
     addComponent(clientPorts)
@@ -221,20 +218,6 @@ public final class Coordinator implements AutoCloseable {
         case NO_LEADER, RECOVERING, FAILED -> {}
       }
     }
-  }
-
-  private void registerRemovalMethods(PeerServer server) {
-    server.register(
-        CoordinatorRemoval.DRAIN,
-        empty ->
-            CompletableFuture.runAsync(clientPorts::close, Thread::startVirtualThread)
-                .thenApply(_ -> empty));
-    server.register(
-        CoordinatorRemoval.EXIT,
-        empty -> {
-          removal.countDown();
-          return CompletableFuture.completedFuture(empty);
-        });
   }
 
   private RocksDbStore openHistoryStore() {

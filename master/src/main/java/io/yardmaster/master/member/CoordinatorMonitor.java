@@ -88,7 +88,8 @@ public final class CoordinatorMonitor {
     if (!address.equals(ownAddress)) {
       return isSilentFor(LIVENESS_TIMEOUT, address)
           ? journal.removeMember(address)
-          : new CoordinatorRemoval(journal, term.getEnvironment().peerClient())
+          : new CoordinatorRemoval(
+                  journal, term.getEnvironment().peerClient(), term.getEnvironment().loop())
               .removeCoordinator(address);
     }
     // The caller repeats the request at the next master.

@@ -28,9 +28,11 @@ public final class MysqlServer implements AutoCloseable {
   private static final int CORES_PER_EVENT_LOOP = 4;
 
   private final ClientListener listener;
+  private final Runnable gaugeRemover;
 
-  private MysqlServer(ClientListener listener) {
+  private MysqlServer(ClientListener listener, Runnable gaugeRemover) {
     this.listener = listener;
+    this.gaugeRemover = gaugeRemover;
   }
 
   public static MysqlServer start(
@@ -41,10 +43,11 @@ public final class MysqlServer implements AutoCloseable {
     ServerResources resources = createResources(settings, sessions, authenticator);
     int maxConnections = settings.get(StatementSettings.MAX_CONNECTIONS);
     Semaphore connectionSlots = new Semaphore(maxConnections);
-    Gauge.builder(
-            "yardmaster.mysql.connections",
-            () -> maxConnections - connectionSlots.availablePermits())
-        .register(registry);
+    Gauge connectionGauge =
+        Gauge.builder(
+                "yardmaster.mysql.connections",
+                () -> maxConnections - connectionSlots.availablePermits())
+            .register(registry);
 
     ThreadFactory connectionThreads = Thread.ofVirtual().name("mysql-connection").factory();
     EventLoopGroup eventLoops =
@@ -60,13 +63,16 @@ public final class MysqlServer implements AutoCloseable {
             channel ->
                 connectionThreads
                     .newThread(new MysqlConnection(channel, resources, connectionSlots))
-                    .start()));
+                    .start()),
+        () -> registry.remove(connectionGauge));
   }
 
   /** Stops accepting, and lets the running statements finish. */
   @Override
   public void close() {
     listener.close();
+    // The registry would keep this gauge in place of that of a reopened port.
+    gaugeRemover.run();
   }
 
   private static ServerResources createResources(
