@@ -7,10 +7,13 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * Turns a call of a SQL function or operator into a typed engine expression. A name is, in this
@@ -94,8 +97,24 @@ public final class FunctionResolver {
     };
   }
 
-  /** A string is compared with strings as a string, even in a list that also has other types. */
+  /** Strings that no one DECIMAL holds are compared in separate lists, as exactly as by "=". */
   private Expr resolveInList(List<Expr> arguments) {
+    if (!Coercions.isExact(arguments.getFirst().type())) {
+      return resolveMembership(arguments);
+    }
+    Map<DataType, List<Expr>> listsByType = new LinkedHashMap<>();
+    for (Expr element : arguments.subList(1, arguments.size())) {
+      listsByType
+          .computeIfAbsent(
+              Slots.getShape(element).numberType(), _ -> new ArrayList<>(arguments.subList(0, 1)))
+          .add(element);
+    }
+    return Expressions.createDisjunction(
+        listsByType.values().stream().map(this::resolveMembership).toList());
+  }
+
+  /** A string is compared with strings as a string, even in a list that also has other types. */
+  private Expr resolveMembership(List<Expr> arguments) {
     Expr operand = arguments.getFirst();
     List<Expr> coerced = Coercions.coerceForComparison(arguments);
     if (!Types.isString(operand.type()) || Types.isString(coerced.getFirst().type())) {
