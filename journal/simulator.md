@@ -63,3 +63,14 @@ the five lost or duplicated a row, and no run on unmodified code has done so.
 Three kinds of report were the simulator's own fault. It looked for leftovers on a destroyed node's disk; its final load,
 which must succeed, could draw a broken body; and it demanded a complete majority for a removal from a partition that had
 never been created. That exemption came with a new check that nothing commits into such a partition.
+
+## After the changes for scale
+
+The run of 100,000 seeds preceded them. 8,000 new seeds then found two faults that CI's 100 had not:
+
+- Seed 102,927 at 531601a: a streaming load hung past its timeout. Its writer took a new layout in the middle of a chunk, and
+  nothing checked again that a majority was still possible.
+- Seed 112,311 at 336e998: an idle cluster timed a load out, because the pacing interval exceeded the load's timeout. Pacing now
+  takes at most half of it.
+
+With both fixed, seeds 200,001 to 209,000 had no violation at 1469349.
