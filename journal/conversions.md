@@ -50,6 +50,15 @@ microseconds as a number.
 - A check on a constant would have compiled a regular expression at each use of a cached plan. The constant folder now
   stops at the first value of a `coalesce`.
 
+## Generated queries over the new types
+
+With BOOLEAN, DOUBLE and DATETIME columns, 200,016 queries ran on 48b4e2b. Two of seed 46 differed from DuckDB and failed
+the test. Both join a derived table that has `ORDER BY ... LIMIT`. On the same data, replayed from the seed, DuckDB returns
+Yardmaster's rows with its optimizer off, and also with only `join_filter_pushdown` off. The test now disables that rule; the
+long run was not repeated with it. One planner change followed the run: 8d62898, for IN lists with strings of more than 16
+fraction digits, which the generator does not write. The independent check had found that such a list was
+compared as DOUBLE and `=` exactly.
+
 ## Left as it is
 
 [docs/sql.md](../docs/sql.md) lists the limits of the types. Apart from those, `makedate` takes a two-digit year literally,

@@ -106,8 +106,10 @@ class GeneratedQueryTest {
   }
 
   private void createTables(JdbcDatabase actual, JdbcDatabase reference) throws SQLException {
+    // DuckDB 1.5.6 pushes a join's filter below a LIMIT, which changes the answer.
     reference.executeSql(
         """
+        SET disabled_optimizers = 'join_filter_pushdown';
         SET threads = 1;
         SET default_null_order = 'nulls_first_on_asc_last_on_desc';
         SET ieee_floating_point_ops = false;
