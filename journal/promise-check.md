@@ -3,29 +3,95 @@
 ## Problem
 
 The project's checkers were written with the code, and may share its wrong assumptions. This check
-was designed from the documents by a reviewer who had written none of the code. It uses its own
-clients (Python, PyMySQL, raw HTTP) and its own checker, which are not in the repository.
+was designed from the documents, and later extended, each time by a model that had written none of
+the code. It has its own clients (Python, PyMySQL, raw HTTP), network proxy and checker.
 
-The whole check last ran on `23414f9` and found no violation. A shorter history on `27f4daa`, which
-has the same production code, found none either. Earlier rounds found the defects listed below.
+```sh
+acceptance/src/test/promise-check/run /tmp/promise-check   # about 9 minutes; not part of CI
+```
+
+The whole check last ran on `8d62898`, once, and passed. Earlier runs found the defects listed below.
 
 ## Promises and their checks
 
 | Promise | Check |
 |---|---|
 | 1. An acknowledged load is durable and seen | Every query that starts after `Success` or `FINISHED` contains the label, on any coordinator. At the end all replicas are equal. |
-| 2. A label takes effect at most once | Up to three attempts of a label race on random coordinators and two tables, each with different rows. No answer has two. |
+| 2. A label takes effect at most once | Up to three attempts of a label race on random coordinators and three tables, each with different rows. No answer has two. |
 | 3. Whole loads, one version, never backward | Each load's count and sum are exact. Answers are ordered by inclusion and by real time. Loads with one `TxnId` appear together. |
-| 4. A stale master changes nothing | Only through its effects: the other checks hold when the master resumes after 1 to 35 s. |
+| 4. A stale master changes nothing | Only through its effects: the other checks hold when a paused master resumes, and when the held-back orders of one that was cut off arrive. |
 | 5. Failure is reported | The rows of an attempt that got `Fail` or `Label Already Exists` never appear. Those of `Publish Timeout` do. |
-| A sender's loads apply in order, also pipelined | Twelve senders compare their own keys with a model: upserts, partial updates, deletes, mixed column lists, sequence columns and aggregates, in shared tables. |
+| A sender's loads apply in order, also pipelined | Nine senders compare their own keys with a model: upserts, partial updates, deletes, mixed column lists, sequence columns and aggregates, in shared tables. Small loads alternate with backfills into 17 partitions and loads of 30,000 rows. |
 | No update is lost | Two clients increment a pair of counters, which stay equal and within the acknowledged and the attempted count. |
-| Two-phase commit | Rows are invisible before the commit. Of a racing commit and abort, only one succeeds. A pre-commit survives two disk replacements in a row. |
-| Caches are never stale or wrong | Random queries with varying literals equal SQLite's answers across INSERT, DELETE, UPDATE, TRUNCATE, RECOVER, column changes, renames, swaps and ALTER VIEW. Time zones, variables and other users were checked by example. |
+| Two-phase commit | Rows are invisible before the commit and after an abort. Of a racing commit and abort, only one succeeds. A pre-commit can be committed after up to 15 s of faults. |
+| Caches are never stale or wrong | Random queries with varying literals equal SQLite's answers across INSERT, DELETE, UPDATE, TRUNCATE, RECOVER, column changes, renames, swaps and ALTER VIEW. |
 | DDL and grants apply at once everywhere | A load goes to a follower that was paused during the statement. Loads race with TRUNCATE, DELETE, DROP with RECOVER, and swaps. |
 | Recovery keeps acknowledged loads | All three journals are destroyed under load, and restored from an older manifest as the guide says. |
+| Input is stored exactly or rejected | Odd spellings for 19 column types, in three CSV and two JSON forms and split at random bytes, equal Python's values. |
+| Comparisons convert exactly | Columns are compared with constants of other types and at the types' bounds, as cached, pruning and liftable filters. |
+| A coordinator drains | A streaming load succeeds across SIGTERM and `DROP FOLLOWER`. After a refused removal, the coordinator serves again. |
+| Query overload is refused | Each query of 300 connections gets the right answer or error 1041. |
+| Privileges, limits, error numbers, RECOVER | 148 assertions from the guides' sentences. |
 
-## Runs
+## Runs of the second check
+
+Three voters and three to five nodes ran on a busy 8-core VM, with 31 client threads and
+`snapshot_entry_count=1500`. Two of the threads stream loads of up to 9 MB for up to 8 s, one of
+them in two phases. Each coordinator has a reader that stays with it while it is cut off. Two fault
+schedules run at once:
+
+- **Coordinators, 18 faults:** kill, pause, five kinds of network partition (two are one-way), an
+  empty disk, an old disk, a zeroed end of the log, SIGTERM, and moving, dropping and adding the master.
+- **Nodes, 16 faults:** kill or pause of one or two, partitions, an empty disk, an old disk, adding,
+  and decommissioning one or two. The rebalancer moves replicas meanwhile.
+
+Then all processes are killed, and every voter restarts with a torn record and without its watermark.
+
+| Commit | Faults | Load attempts | Keyed writes | Answers | Violations of promises 1 to 5 | Findings |
+|---|---|---|---|---|---|---|
+| `17b9e64` | 26 | 5,421 | 1,866 | 7,525 | 0, and 3 false alarms | 1 to 4; the first ended one schedule |
+| `ca912b7` | 35 | 6,723 | 2,334 | 9,141 | 0 | 2 |
+| `1469349`, a quarter of the compaction rates | 35 | 3,167 | 762 | 11,505 | 0 | 2 |
+| `8d62898` | 35 | 8,116 | 2,833 | 8,508 | 0 | None |
+
+On `8d62898`:
+
+| Part | Counts |
+|---|---|
+| Load attempts | 2,731 succeeded (1,259 in shared transactions, 66 streamed), 1,907 found their label taken, 230 were refused, 897 had no known outcome, and 2,351 could not connect |
+| Keyed writes | 368 backfills and 50 large loads among the 2,833 |
+| Queries without an answer | 3,980. In the two runs before, all such queries had a refused or lost connection. |
+| Values | 36,823 stored and 57,584 rejected, all as expected |
+| Queries | 2,460 equal to SQLite's; 3,000 comparisons equal to Python's |
+| Races | 2,043 loads against 176 rounds of DDL or DELETE |
+| Overload | 129 right answers, 471 refusals |
+| Recovery | All 462 acknowledged loads kept |
+
+### The check can fail
+
+- A build whose read barrier returned at once was caught within 25 s, with stale answers, answers
+  that went backward, and wrong states of keys. That run preceded the checker's split into functions.
+- Every run corrupts its own history in 13 ways, such as a lost load, a visible aborted load and a
+  reordered backfill. Each was reported under the expected name.
+- With the dimension table's inserts withheld from SQLite, 7 of 60 queries differ.
+
+### Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | **A voter without client ports.** `DROP FOLLOWER` drained its target, and was then refused because the third voter did not count as live. The target stayed a voter and served nobody until a restart. Pausing the third voter during the drain reproduces it. | Fixed in `1469349` |
+| 2 | **`IN` differed from `=`.** `1 IN ('1.0000000000000000001', '2')` was true, because a list of strings was rounded to 16 fraction digits: 13 of 3,000 comparisons. | Fixed in `8d62898` |
+| 3 | `DATETIME(6)` drops a seventh fraction digit; the guide said that it rounds. | Documented in `ca912b7`: the frozen engine's cast does the same |
+| 4 | Within `IF` or `COALESCE` in the header `columns`, a bad number does not reject its row. | Intended; documented in `bf46fc7` |
+
+The check's expectations follow the corrected guide for 3 and 4. It also had two mistakes of its own:
+
+- The client gave up a commit after 30 tries, all while every process was down, so three pre-commits
+  were reported as lost. All three could still be committed. It now tries for 90 s.
+- Recovery stopped, as documented, at tables that the previous step had just dropped and at a test
+  user without a password. The check now accepts `UNKNOWN_PARTITION` and drops that user.
+
+## Runs of the first check
 
 Three coordinators and four nodes ran on a busy 8-core VM, with 33 client threads. Columns were
 added, renamed and dropped throughout. Faults: kills and pauses of the master, a follower, two
@@ -49,7 +115,7 @@ The checker can fail. Ten kinds of corruption of a real history, such as a lost 
 refused attempt and two incomparable answers, were each reported under the expected name. With the
 dimension table's inserts withheld from SQLite, 15 of 150 queries differed.
 
-## Findings
+### Findings
 
 No fault history found a defect. All came from reading the code for races and from trying the
 guides' sentences.
@@ -75,15 +141,21 @@ creates partitions automatically.
 One mistake in the check itself: in the first three runs the clients soon all waited for a paused
 coordinator, so long pauses had little traffic. Later runs send to it only at the start and the end.
 
-## Reviews of tests that were changed after they failed
+### Reviews of tests that were changed after they failed
 
 | Change | Verdict |
 |---|---|
 | History checker, top-N (`446c161`, `64c3145`) | Needed, but looser than necessary: loads outside the snapshot's time bounds could excuse a ranking. Tightened in `add6524`. Half a load outside the returned groups can still pass. |
 | Simulator, removals from an uncreated partition (`a3a9f65`) | As strict: the same commit checks that nothing commits into such a partition. |
 | Fencing check (`27f4daa`) | As strict: the comparison is the same, and only the new master is held back. The cause of the original failure is inferred. A clone that outlasts the 2 s wait can still raise a false alarm. The shared test cluster no longer rebalances, so its tests no longer meet moves. |
-| `MaintenanceTest` (`0b00912`) | **Weaker.** It no longer drops a running master; the guide was changed instead of the system. The last run above did that once: nothing was lost or stale, but 5 load attempts and 8 queries failed at the read barrier's timeout. |
+| `MaintenanceTest` (`0b00912`) | **Weaker.** It no longer drops a running master; the guide was changed instead of the system. The last run above did that once: nothing was lost or stale, but 5 load attempts and 8 queries failed at the read barrier's timeout. Since `fc25980`, a dropped coordinator drains. |
 
 ## Not checked
 
-Network partitions, power loss, observers, five voters, TLS, and large tables or clusters.
+- Real power loss, full disks and skewed clocks. The torn record is written by the check.
+- The nodes' refusal of stale orders itself, which clients cannot see.
+- Observers, five voters, TLS, prepared statements, connectors, and several machines.
+- Exhausted load memory, slow readers, and large tables or clusters.
+- Cut-over from another coordinator, monitoring, the audit log, and every figure about speed.
+- `Publish Timeout` on the last commit: among the second check's labeled attempts, it occurred only
+  twice, on `17b9e64`.
