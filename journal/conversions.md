@@ -59,6 +59,19 @@ long run was not repeated with it. One planner change followed the run: 8d62898,
 fraction digits, which the generator does not write. The independent check had found that such a list was
 compared as DOUBLE and `=` exactly.
 
+## The whole sqllogictest corpus
+
+It takes about 1.5 ms of CPU for each of its 5,722,122 queries, and shared a busy 8-core VM, so it ran in three parts. No answer was wrong.
+
+| Commit | Files | Queries |
+|---|---|---|
+| 96057c8, before these changes | 161 | 1,512,069 |
+| 40f864b | 138 | 1,373,038 |
+| 48b4e2b | 323 | 2,837,015 |
+
+The first part was not repeated. Following Doris has a visible cost: 10 of the 13 dialect differences are
+`CAST(a / b AS SIGNED)`, which MySQL rounds.
+
 ## Left as it is
 
 [docs/sql.md](../docs/sql.md) lists the limits of the types. Apart from those, `makedate` takes a two-digit year literally,
