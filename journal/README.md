@@ -24,6 +24,9 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 ## Journal and master
 
 - [The Raft library, and what it took to trust it](raft-library.md)
+- [What we assumed of SOFAJRaft, RocksDB and Netty](library-assumptions.md)
+- [Where the time of a failover goes](failover-time.md)
+- [A coordinator that returns, and one that leaves](coordinator-restart.md)
 - [Transport: length-prefixed frames, and one connection per traffic class](transport.md)
 - [A voter that returns with an empty, old or damaged disk](voter-amnesia.md)
 - [What a commit and a visible record carry](commit-evidence.md)
@@ -38,6 +41,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Reading loads: threads, parsers and ambiguous files](load-input.md)
 - [Group commit that keeps labels](group-commit.md)
 - [The version budget](version-budget.md)
+- [Load shapes that the benchmark lacked](load-shapes.md)
 - [UPDATE without lost updates](update-conflicts.md)
 
 ## SQL and queries
@@ -52,10 +56,16 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [The result cache](result-cache.md)
 - [The SQL front end](sql-front-end.md)
 - [Decorrelating subqueries](subquery-decorrelation.md)
+- [Conversions: Doris's answer, MySQL's answer, or an error](conversions.md)
+- [Statements at the customer's catalog size, and at ten times their usual input](statements-at-scale.md)
+- [What each query optimization gains by itself](query-optimizations.md)
+- [Query shapes that the benchmark lacked](query-shapes.md)
 
 ## Testing
 
 - [Checking real answers under concurrent loads](history-checker.md)
 - [A deterministic simulator](simulator.md)
 - [Faults on real processes](fault-harness.md)
+- [The target profile and power loss, on real machines](target-profile.md)
+- [Soaks with random faults](soak.md)
 - [An independent check of the promises](promise-check.md)

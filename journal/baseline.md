@@ -24,6 +24,10 @@ A third 120 s run did not finish within its time limit on a contended host. With
 The first run reported three violations. They were a defect of the checker, which ignored that an overlapping upsert can
 push a group out of a top ten ([history-checker.md](history-checker.md)). The later runs had none.
 
+Later runs of 30 s each had a load p99 of 518, 511 and 752 ms at 1,000, 2,000 and 4,000 loads a minute. A master kill, which makes
+all nodes report at once, stalled loads for 1,137, 1,585 and 2,667 ms at those rates. We disabled the driver's replica audit for
+them. On one hot table the baseline reaches the rowset limit and refuses most loads.
+
 ## The first bottleneck
 
 Node CPU, through the number of calls. We had expected the master's publish fan-out or the journal, but no coordinator

@@ -77,3 +77,8 @@ One run each on `customer`, from the new master's log:
 | All first heartbeats ended | 333 | 331 |
 
 Only the last step grows with the nodes: each must fsync the new epoch before it replies.
+
+On ceb1c54, two kills stalled loads for 523 and 556 ms on 300 nodes, and for 166 and 218 ms on 6. Two pauses gave 1,178 and
+1,160 ms against 688 and 857. So the 2 s of G5 hold, but its ratio of 1.5 is missed after a kill (2.8) and just reached after a
+pause. On one VM, 300 nodes share a disk and 32 cores for that fsync and for the report that each then builds; 1,000 nodes
+on 16 machines stalled for 449 ms.

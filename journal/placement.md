@@ -43,21 +43,47 @@ cluster compacted 14,700 to 16,700 rowsets a second with `k` = 8, and 18,200 wit
 without CPU limits, 8 instead of 1 raises the customer's load p99 from 9 to 160 ms, and with slow compaction from 1.8 to
 3.7 s ([version-budget.md](version-budget.md)).
 
-So the gain is measured where 300 nodes share one machine's cores and disk. With a machine per node, calls run in parallel
-and a smaller group is probably better. That is unmeasured, and it is why the size is a setting.
+So the gain is measured where 300 nodes share one machine's cores and disk. On 20 machines, 2 instead of 8 halved load
+p99 and kept rowset counts flat, but raised load p50 and query latency by more than half
+([target-profile.md](target-profile.md)). That is why the size is a setting.
 
-## Rebalancing by write load
+A partition that would fill just one group is placed as two. One node merges 64 rowsets a second, so eight buckets on it
+would allow 8 versions a second where a replica allows 16.
 
-To win the evenness back, the master averages each partition's versions a second, and moves groups off nodes that are 10%
-above the mean and above 20 rowsets a second. We have no figure for its own gain. When nodes are added, its rounds and the
+## The first rebalancer
+
+To win the evenness back, the master averaged each partition's versions a second, and moved groups off nodes that were 10%
+above the mean and above 20 rowsets a second. We have no figure for its own gain. When nodes were added, its rounds and the
 storage rounds undid each other about five times before they settled.
 
-Filling new nodes is not solved. `MaintenanceTest` passes on 5 nodes, but on 30 it wants three new nodes within 10% of the
+It did not fill new nodes. `MaintenanceTest` passed on 5 nodes, but on 30 it wants three new nodes within 10% of the
 mean replica count after 180 s, and failed four times. We first blamed the planner's preference for idle partitions and its
 10% tolerance, and changed both. Then we blamed the throttle. Both guesses were wrong: the second and third runs showed no
 move at all, on a disk that was 91% full, which put every node above the watermark. On an empty disk the least filled node
 reached 1,133 replicas, against a mean of 1,707. We do not know whether that is slowness, or write moves giving new nodes
 the largest partitions, so that they are even by size.
+
+## Rebalancing by one cost
+
+db1bad5 replaced the separate rounds. Replica count, rows and write load each have a tolerated range, and a cost that grows
+quadratically outside it. A move is made only if it lowers the sum, so rounds cannot undo each other. A round tries 16 random
+destinations for a sample of partitions, where the first planner tried every node for every group. With that and 32 moves at
+a time instead of 8, three nodes added to 29 filled in 31 s, to between 1,604 and 1,771 replicas.
+
+Write load counts only once a node has been saturated, and relative to measured capacity. The fixed threshold of 20 rowsets a
+second had switched it off exactly where it was needed most, on nodes that merge 12.
+
+Most of the work went into moving less:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 10 moves a second without end, and 60 with slow compaction | Noise pushed nodes over the edge of the range | A node is relieved only from two standard deviations above it. The rates fell to about 3 and 10. |
+| 25,000 moves in two minutes with three hot tables | Any partition with one late load was worth moving off a hot node | A move must relieve 1.5% of a node's capacity. That shape was not run again. |
+| 2,400 moves while the tables were being created | Placement had not finished evening out | No round while the partition count grows by 5% a survey |
+| A moved replica had up to 1,132 rowsets | A new replica's gap starts at version 2, which only stale rowsets tile (C2) | Partitions with over 96 versions stay until they are about 20 minutes old |
+
+We found no order that makes the node copy live rowsets instead in the last case. Near capacity a trickle of 10 to 20 moves a
+second remains. With full-size tablets the clone limits would bound it, but that is unmeasured.
 
 ## A wrong turn: ZGC
 

@@ -12,12 +12,13 @@ At light load nothing should wait.
 | A fixed window | Measured in [group-commit.md](group-commit.md): right for one rate only |
 | A wait proportional to `rowset_count` | Rejected on paper. Size-tiered merging leaves up to 30 rowsets on an idle node, and a healthy hot replica holds 80. A node that is 10% overloaded adds 0.1 a second to each count. |
 | A token bucket per node on each coordinator | Rejected on paper. It needs the unknown rate, and each coordinator's share of it. |
-| **One loop for each limit** | Chosen |
+| One loop for each limit, with an interval for each node | The first design, up to 96057c8. It sustained 30,000 loads a minute. |
+| **One loop for each limit, with one interval for the cluster** | Chosen in db1bad5, which removed the first; see [below](#one-interval-for-the-cluster) |
 
 *Per replica:* the interval doubles with every 16 rowsets above 32, so the count settles wherever
 the rates meet. A `TOO_MANY_VERSIONS` reply rescales the curve to that node's limit.
 
-*Per node:* `contiguous_version - rowset_count` rises only through merges, so write replies show a
+*Per node, in the first design:* `contiguous_version - rowset_count` rises only through merges, so write replies show a
 replica that has had ten new versions for 3 s without one. Three such partitions, or one for 15 s,
 mark the node as saturated. What it merges then, by its counters, is its capacity, and an integrator
 moves the interval until it publishes 99% of that. One coordinator does this for all: separate
@@ -54,9 +55,70 @@ Later changes, each alone:
 load served, p99 from about 0.8 s up to 1.1-1.3 s, below 1 s within 10 s afterwards and back to
 0.8 s after about 20 s. Grouping absorbs the excess, so admission is not reached.
 
-## What remains
+## Where the first design ended
 
 On a 32-core VM with 300 nodes and 600 queries a second, 20,000 loads a minute had a p99 of 838 ms,
 but 60,000 had 7,230 ms. Rowset counts were level, at 18,200 of 19,200 merges a second. The machine
 was out of CPU (500 runnable threads, 2 s of driver lag), mostly on the nodes; the ingest loop had
 11% of the coordinators' samples. The interval alone takes three quarters of the second.
+
+## One interval for the cluster
+
+A short simulation of the benchmark's arrivals gave the roofline. At 60,000 loads a minute, an interval of 0.7 s needs 16,600
+of the nodes' 19,200 merges a second, and 0.9 s needs 14,100. So a p99 of 1,258 ms at 16,700 was not the cluster's limit but
+the busiest node's. Separate intervals also hid that from rebalancing: tables on idle nodes ran faster until those nodes were
+full too, and all write loads looked equal.
+
+Now the master measures what saturated nodes merge, assumes the median for the others, and moves one interval until the
+cluster publishes 88% of the sum. A node above its capacity delays nobody. It builds a backlog, which grows by well under one
+rowset per replica and second, and [rebalancing](placement.md) relieves it. If that cannot, the per-replica loop takes over
+at half weight. The move to the master also removed the election of a controlling coordinator.
+
+`customer` at 60,000 a minute on 32-core VMs, one run each. The first three ran on one VM after only 30 s of warm-up, so
+their p99 is mostly cold code, and the slowest loads of the last 50 s say more.
+
+| Build | Load p99 ms | Slowest load of each 5 s, at the end | Highest count |
+|---|---|---|---|
+| An interval for each node, old rebalancing active | 5,240 | 1,014-1,554 | 56-129 |
+| One interval, new rebalancing | 2,221 | 742-968 | 118-203 |
+| The same with a concurrency limit, and 87% instead of 90% | 2,859 | 981-1,199 | 33-156 |
+| 919e348, another VM, 90 s of warm-up, the driver's heap touched in advance | 814 | 801-1,020 | 65-94, falling |
+
+Each step had a wrong guess in it:
+
+- We trusted a measured capacity only once 15% of the nodes had been saturated. With slow compaction few nodes ever show it,
+  and the interval took 130 s to arrive. Six nodes are enough, beside 16 reference nodes that tell slow nodes from a busy cluster.
+- We then doubled the gain for large errors, and gave slow nodes 24% of headroom. With slow compaction the interval ran to its
+  4 s maximum (p99 3,811 ms): one upsert group is a third of a second's rowsets, so the error was mostly noise, and demand hardly
+  falls beyond 2 s. Smoothing over two intervals with a fixed 12% of headroom gave 1,666 ms.
+- The rules of three partitions or 15 s guarded against false alarms and delayed true ones. The master now asks for a growing
+  backlog in the node's counters instead.
+- A moved replica arrived with up to 1,132 rowsets, and the per-replica loop held its table at 4 s
+  ([target-profile.md](target-profile.md)). It now ignores a jump of 128 or more.
+- With a quarter weight for a single replica, one node of the `target` profile passed 500 rowsets and was still rising. The
+  weight is a half since ceb1c54. That profile was not run again.
+
+## A limit on concurrent groups
+
+Neither loop sees a lack of CPU: with unlimited compaction nothing holds groups back until the nodes' run queues do, and
+queries wait in the same queues. A delay derived from measured latency was rejected on paper, because it also slows a lone
+sequential sender on slow disks. Instead a coordinator has at most eight tables between write and visibility. The rest wait,
+for up to 600 ms, where they share transactions.
+
+The first three rows above do not resolve its gain.
+
+## Ten minutes at 60,000
+
+Three runs of two minutes had a p99 of 763 to 805 ms. One of ten minutes, on ceb1c54, had 1,071, which misses the goal.
+
+| From second | 0 | 120 | 240 | 360 | 420 | 450 | 570 |
+|---|---|---|---|---|---|---|---|
+| Load p99 of the median second, ms | 726 | 762 | 777 | 787 | 868 | 1,004 | 1,020 |
+| Query p99, likewise | 49 | 61 | 79 | 117 | 160 | 221 | 395 |
+| Highest rowset count | 92 | 95 | 73 | 32 | 43 | 28 | 24 |
+
+Compaction kept up throughout, and queries slowed first. The run adds 13 million rows to the few partitions that dashboards
+scan, so we infer that the scans took the CPU that the interval had left. A profile early in a shorter run had the nodes'
+request threads at 11.9 cores, their compactors at 2.1, all coordinator threads at 4.7 and no single one above 0.3. The disk
+was also near its watermark, which we did not rule out. The next attempts would be a shorter interval once the nodes are
+even, and cached results per tablet instead of per partition.
