@@ -73,6 +73,16 @@ a time instead of 8, three nodes added to 29 filled in 31 s, to between 1,604 an
 Write load counts only once a node has been saturated, and relative to measured capacity. The fixed threshold of 20 rowsets a
 second had switched it off exactly where it was needed most, on nodes that merge 12.
 
+With one interval for the cluster, write moves gain no latency; they keep the busiest nodes from falling behind. Three
+alternating runs of 70 s on `local` at 12,000 loads a minute:
+
+| `max_concurrent_moves` | Load p99 ms | Share merged | Highest count |
+|---|---|---|---|
+| 0 | 769, 776, 804 | 0.96, 0.94, 1.00 | 61, 61, 58 |
+| 32 | 776, 767, 746 | 1.07, 1.02, 1.10 | 93, 81, 88 |
+
+The share counts merges of cloned rowsets too, so it overstates the gain, and the clones raise the highest count.
+
 Most of the work went into moving less:
 
 | Symptom | Cause | Change |

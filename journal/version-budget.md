@@ -105,7 +105,15 @@ queries wait in the same queues. A delay derived from measured latency was rejec
 sequential sender on slow disks. Instead a coordinator has at most eight tables between write and visibility. The rest wait,
 for up to 600 ms, where they share transactions.
 
-The first three rows above do not resolve its gain.
+**Its gain is unproven.** The first three rows above do not resolve it. On `local` with 6 cores, unlimited compaction and 12,000
+loads a minute, three alternating runs had a load p99 of 152, 173 and 207 ms with it, and 251, 153 and 185 without. That load may
+have been too light to reach the limit. If a saturated machine shows no gain either, it should be removed.
+
+## Twice the rate on 300 nodes
+
+At 120,000 loads a minute nothing was refused, and p99 was about 1.1 s. Afterwards it was under a second within 4 s, but took 20 s
+to return to 0.8 s, where G10 allows 10. The first design took as long. The loop's gain sets that time, and the higher gain
+that we tried was unstable with slow compaction.
 
 ## Ten minutes at 60,000
 
