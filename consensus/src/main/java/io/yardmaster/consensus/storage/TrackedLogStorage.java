@@ -15,7 +15,9 @@ import org.rocksdb.RocksDBException;
 
 /** The library's RocksDB log, reporting to {@link DurableState}. An exception stops the member. */
 final class TrackedLogStorage extends RocksDBLogStorage {
-  private static final long MAX_WRITE_AHEAD_LOG_BYTES = 32 << 20;
+  /** Truncated entries stay on disk, and are read by a restart, until this size forces a flush. */
+  private static final long MAX_WRITE_AHEAD_LOG_BYTES = 2 << 20;
+
   private static final int KEPT_INFO_LOG_COUNT = 3;
 
   static {
