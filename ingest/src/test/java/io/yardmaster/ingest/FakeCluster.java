@@ -53,7 +53,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   FakeCluster(int coordinatorCount, int nodeCount) {
     nodes = Stream.generate(() -> new FakeNode(loop)).limit(nodeCount).toList();
     master = new FakeMaster(loop, nodes);
-    new FakeThrottle(loop, nodes).start(getMasterServer());
+
     for (int index = 0; index < coordinatorCount; index++) {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
@@ -71,10 +71,6 @@ final class FakeCluster implements ClusterHealth, PeerClient {
       contexts.add(context);
       services.add(new LoadService(context, loop, random));
     }
-  }
-
-  PeerServer getMasterServer() {
-    return new Endpoint(master.getImage().cluster().getMasterAddress());
   }
 
   LoadService getService(int coordinator) {

@@ -7,6 +7,8 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.master.client.MasterClient;
 import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -37,6 +39,7 @@ import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Literal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -57,12 +60,14 @@ final class FakeMaster implements MasterClient, MetadataView {
 
   final List<Commit> acceptedCommits = new ArrayList<>();
   final List<Abort> aborts = new ArrayList<>();
+  final List<Long> pinnedPartitionIds = new ArrayList<>();
   boolean answersCommits = true;
   boolean publishes = true;
   boolean hidesLabels;
 
   private final VirtualLoop loop;
   private final List<FakeNode> nodes;
+  private final FakeThrottle throttle;
   private final Map<String, LabelStatus> labels = new HashMap<>();
   private PSortedMap<Long, StorageNode> storageNodes = TreePMap.empty();
   private PSortedMap<Long, Partition> partitions = TreePMap.empty();
@@ -71,6 +76,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   FakeMaster(VirtualLoop loop, List<FakeNode> nodes) {
     this.loop = loop;
     this.nodes = nodes;
+    throttle = new FakeThrottle(loop, nodes);
     for (long id = 0; id < nodes.size(); id++) {
       storageNodes =
           storageNodes.plus(
@@ -215,6 +221,17 @@ final class FakeMaster implements MasterClient, MetadataView {
   @Override
   public CompletableFuture<Boolean> awaitVisible(long txnId, Duration timeout) {
     return loop.supplyLater(publishes ? 3 : timeout.toMillis(), () -> publishes);
+  }
+
+  @Override
+  public CompletableFuture<ThrottleStatus> exchangeThrottleStatus(
+      ThrottleRequest request, Duration timeout) {
+    return CompletableFuture.completedFuture(throttle.exchangeStatus(request));
+  }
+
+  @Override
+  public void pinReplicas(Collection<Long> partitionIds, Duration timeout) {
+    pinnedPartitionIds.addAll(partitionIds);
   }
 
   @Override

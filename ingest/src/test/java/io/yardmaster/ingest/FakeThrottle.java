@@ -1,14 +1,13 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.master.client.MasterMethods;
 import io.yardmaster.master.compaction.CompactionThrottle;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
-import io.yardmaster.rpc.PeerServer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** Runs the master's throttle on the counters of fake nodes. */
@@ -22,16 +21,12 @@ final class FakeThrottle {
   FakeThrottle(VirtualLoop loop, List<FakeNode> nodes) {
     this.loop = loop;
     this.nodes = nodes;
+    updateThrottle();
   }
 
-  void start(PeerServer server) {
-    server.register(
-        MasterMethods.THROTTLE,
-        request -> {
-          starvingNodeIds.addAll(request.getStarvingNodeIdsList());
-          return CompletableFuture.completedFuture(throttle.getStatus());
-        });
-    updateThrottle();
+  ThrottleStatus exchangeStatus(ThrottleRequest request) {
+    starvingNodeIds.addAll(request.getStarvingNodeIdsList());
+    return throttle.getStatus();
   }
 
   private void updateThrottle() {

@@ -12,11 +12,9 @@ import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.master.client.MasterMethods;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LoadLabel;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,18 +30,11 @@ class StreamingTransactionTest {
       new TransactionContext(cluster.contexts.getFirst(), cluster.loop, (_, _, _) -> {});
   private final StreamingTransaction transaction =
       new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
-  private final List<Long> pinnedPartitionIds = new ArrayList<>();
+  private final List<Long> pinnedPartitionIds = cluster.master.pinnedPartitionIds;
 
   @BeforeEach
   void writeFirstChunk() {
-    cluster
-        .getMasterServer()
-        .register(
-            MasterMethods.PIN_REPLICAS,
-            pins -> {
-              pinnedPartitionIds.addAll(pins.getPartitionIdsList());
-              return CompletableFuture.completedFuture(pins);
-            });
+
     cluster.loop.advanceMillis(0);
     transaction.writeRows(createRows(), this::createDeadline);
     cluster.loop.advanceMillis(5_000);

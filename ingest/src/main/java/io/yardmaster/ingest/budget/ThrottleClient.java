@@ -1,7 +1,6 @@
 package io.yardmaster.ingest.budget;
 
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MasterMethods;
+import io.yardmaster.master.client.MasterClient;
 import io.yardmaster.master.proto.ThrottleRequest;
 import io.yardmaster.master.proto.ThrottleStatus;
 import java.time.Duration;
@@ -11,11 +10,11 @@ import java.util.Set;
 final class ThrottleClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final ClusterContext cluster;
+  private final MasterClient master;
   private volatile ThrottleStatus status = ThrottleStatus.getDefaultInstance();
 
-  ThrottleClient(ClusterContext cluster) {
-    this.cluster = cluster;
+  ThrottleClient(MasterClient master) {
+    this.master = master;
   }
 
   double getIntervalSeconds() {
@@ -29,14 +28,7 @@ final class ThrottleClient {
             .addAllStarvingNodeIds(starvingNodeIds)
             .setPrevious(status)
             .build();
-    cluster
-        .peerClient()
-        .call(
-            cluster.metadata().getImage().cluster().getMasterAddress(),
-            MasterMethods.THROTTLE,
-            request,
-            TIMEOUT)
-        .thenAccept(reply -> status = reply);
+    master.exchangeThrottleStatus(request, TIMEOUT).thenAccept(reply -> status = reply);
   }
 
   void clearStatus() {

@@ -39,7 +39,7 @@ public final class VersionBudget implements RowsetObserver {
   public VersionBudget(ClusterContext cluster, EventLoop loop) {
     this.loop = loop;
 
-    throttle = new ThrottleClient(cluster);
+    throttle = new ThrottleClient(cluster.master());
     Gauge.builder("yardmaster.load.node.interval", throttle::getIntervalSeconds)
         .baseUnit("seconds")
         .register(cluster.meterRegistry());

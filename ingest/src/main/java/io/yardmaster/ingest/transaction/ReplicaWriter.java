@@ -5,8 +5,6 @@ import com.google.protobuf.ByteString;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
-import io.yardmaster.master.client.MasterMethods;
-import io.yardmaster.master.proto.ReplicaPins;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -200,13 +198,8 @@ final class ReplicaWriter {
                 tabletsByPartition,
                 partition -> !partition.stream().allMatch(TabletWrite::survivesMove))
             .keySet();
-    ReplicaPins pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds).build();
-    if (pins.getPartitionIdsCount() > 0) {
-      String masterAddress = context.getImage().cluster().getMasterAddress();
-      context
-          .cluster()
-          .peerClient()
-          .call(masterAddress, MasterMethods.PIN_REPLICAS, pins, PIN_INTERVAL);
+    if (!partitionIds.isEmpty()) {
+      context.cluster().master().pinReplicas(partitionIds, PIN_INTERVAL);
     }
   }
 

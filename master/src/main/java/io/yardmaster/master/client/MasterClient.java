@@ -1,12 +1,15 @@
 package io.yardmaster.master.client;
 
 import io.yardmaster.master.proto.AdminRequest;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,6 +44,15 @@ public interface MasterClient {
 
   /** Returns true once a committed transaction is visible, or false at the timeout. Never fails. */
   CompletableFuture<Boolean> awaitVisible(long txnId, Duration timeout);
+
+  /** Reports the nodes that leave replicas unmerged, and returns the gathering interval. */
+  CompletableFuture<ThrottleStatus> exchangeThrottleStatus(
+      ThrottleRequest request, Duration timeout);
+
+  /**
+   * Keeps rebalancing off the partitions for a few seconds. Not acknowledged: callers repeat it.
+   */
+  void pinReplicas(Collection<Long> partitionIds, Duration timeout);
 
   CompletableFuture<Void> administer(AdminRequest request);
 }

@@ -7,6 +7,9 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.master.proto.AwaitVisibleRequest;
 import io.yardmaster.master.proto.OutcomeReply;
+import io.yardmaster.master.proto.ReplicaPins;
+import io.yardmaster.master.proto.ThrottleRequest;
+import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -17,6 +20,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -121,6 +125,18 @@ public final class RemoteMasterClient implements MasterClient {
                     ? CompletableFuture.completedFuture(true)
                     : awaitVisible(txnId, timeout.minusNanos(loop.nanoTime() - startNanos)))
         .exceptionally(_ -> false);
+  }
+
+  @Override
+  public CompletableFuture<ThrottleStatus> exchangeThrottleStatus(
+      ThrottleRequest request, Duration timeout) {
+    return channel.call(MasterMethods.THROTTLE, request, timeout, timeout);
+  }
+
+  @Override
+  public void pinReplicas(Collection<Long> partitionIds, Duration timeout) {
+    ReplicaPins pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds).build();
+    channel.call(MasterMethods.PIN_REPLICAS, pins, timeout, timeout);
   }
 
   @Override
