@@ -140,10 +140,7 @@ public final class Coordinator implements AutoCloseable {
         addComponent(
             RaftJournal.start(
                 settings, stateMachine, transport, transport, registry, Coordinator::haltProcess));
-    ExecutorService backgroundExecutor =
-        addComponent(
-            Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("master-background").daemon().factory()));
+    ExecutorService backgroundExecutor = startExecutor("master-background");
     return Master.start(
         new MasterEnvironment(
             settings,
@@ -187,7 +184,8 @@ public final class Coordinator implements AutoCloseable {
         loads,
         new PlannerExpressionBinder(parser, planner),
         sessions);
-    new MonitoringRoutes(cluster, registry, this::isServing).addRoutes(router);
+    new MonitoringRoutes(cluster, registry, this::isServing)
+        .addRoutes(router, startExecutor("http-health"), startExecutor("http-metrics"));
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
 
     removalHandler.registerMethods(cluster);
@@ -231,6 +229,11 @@ public final class Coordinator implements AutoCloseable {
           "Cannot open data_directory=%s: %s".formatted(dataDirectory, e),
           e);
     }
+  }
+
+  private ExecutorService startExecutor(String threadName) {
+    return addComponent(
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()));
   }
 
   private <T extends AutoCloseable> T addComponent(T component) {

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.server.ClientListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,6 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable Exchange current;
   private boolean draining;
+  private boolean inputEnded;
 
   HttpConnection(Channel channel, HttpRouter router, boolean allowsKeepAlive) {
     this.channel = channel;
@@ -97,6 +100,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       HttpObject message = unprocessed.poll();
       if (message == null) {
+        if (inputEnded) {
+          channel.close();
+        }
         break;
       }
       try {
@@ -147,17 +153,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void startRoute(Exchange exchange) {
     exchange.state = State.HANDLING;
-    InetSocketAddress remoteAddress = (InetSocketAddress) channel.remoteAddress();
-    boolean encrypted = channel.pipeline().get(SslHandler.class) != null;
-    Thread.startVirtualThread(
-        () ->
-            callRoute(exchange, remoteAddress, encrypted)
-                .exceptionally(failure -> describeFailure(exchange.request, failure))
-                .thenAcceptAsync(reply -> sendReply(exchange, reply), channel.eventLoop()));
+    callRoute(exchange)
+        .exceptionally(failure -> describeFailure(exchange.request, failure))
+        .thenAcceptAsync(reply -> sendReply(exchange, reply), channel.eventLoop());
   }
 
-  private CompletionStage<HttpReply> callRoute(
-      Exchange exchange, InetSocketAddress remoteAddress, boolean encrypted) {
+  private CompletionStage<HttpReply> callRoute(Exchange exchange) {
     HttpRequest request = exchange.request;
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -172,21 +173,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               uri.parameters(),
               HttpCall.decodeHeaders(request.headers()),
               exchange.body,
-              remoteAddress,
-              encrypted);
+              (InetSocketAddress) channel.remoteAddress(),
+              channel.pipeline().get(SslHandler.class) != null);
     } catch (IllegalArgumentException e) {
       return HttpReply.ofEnvelope(400, 400, "Bad Request", e.getMessage()).toFuture();
     }
+    return CompletableFuture.completedFuture(call)
+        .thenComposeAsync(_ -> runRoute(match.route(), call), match.executor());
+  }
+
+  private static CompletionStage<HttpReply> runRoute(HttpRoute route, HttpCall call) {
     try {
-      return match.route().handleCall(call);
-    } catch (IOException | RuntimeException | Error e) {
+      return route.handleCall(call);
+    } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   private static HttpReply describeFailure(HttpRequest request, Throwable failure) {
     logger.warn("{} {} failed", request.method(), request.uri(), failure);
-    return HttpReply.ofEnvelope(500, 500, "Internal Error", failure.getMessage());
+    return HttpReply.ofEnvelope(
+        500, 500, "Internal Error", YardmasterException.from(failure).getMessage());
   }
 
   private void sendReply(Exchange exchange, HttpReply reply) {
@@ -214,6 +221,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // A running route has a timeout of its own.
     if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
       channel.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true; // The complete requests are still answered.
+      processMessages();
     } else if (event == ClientListener.Event.DRAIN) {
       draining = true;
       channel.eventLoop().schedule(this::closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);

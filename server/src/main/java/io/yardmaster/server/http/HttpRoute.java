@@ -7,8 +7,8 @@ import java.util.concurrent.CompletionStage;
 @FunctionalInterface
 public interface HttpRoute {
   /**
-   * Runs on a virtual thread of its own, so it may block. The part of the request body that is
-   * unread when the reply is ready is discarded. An exception becomes an HTTP 500.
+   * By default it runs on a virtual thread of its own, so it may block. The part of the request
+   * body that is unread when the reply is ready is discarded. An exception becomes an HTTP 500.
    */
   CompletionStage<HttpReply> handleCall(HttpCall call) throws IOException;
 }

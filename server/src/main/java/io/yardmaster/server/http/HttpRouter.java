@@ -6,14 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /** Maps a method and a path to a route. Thread-safe: routes can be added to a running server. */
 public final class HttpRouter {
   /** A route with the values of its pattern's parameters. */
-  record Match(HttpRoute route, Map<String, String> pathParameters) {}
+  record Match(HttpRoute route, Executor executor, Map<String, String> pathParameters) {}
 
-  private record Entry(String method, List<String> pattern, HttpRoute route) {
+  private record Entry(String method, List<String> pattern, HttpRoute route, Executor executor) {
     boolean matchesPath(List<String> segments) {
       if (segments.size() != pattern.size()) {
         return false;
@@ -36,7 +37,7 @@ public final class HttpRouter {
           parameters.put(part.substring(1, part.length() - 1), value);
         }
       }
-      return new Match(route, parameters);
+      return new Match(route, executor, parameters);
     }
   }
 
@@ -48,7 +49,12 @@ public final class HttpRouter {
    * @param pattern a path in which a segment in braces is a parameter: <code>/api/{db}/x</code>
    */
   public void addRoute(String method, String pattern, HttpRoute route) {
-    entries.add(new Entry(method, splitPath(pattern), route));
+    addRoute(method, pattern, Thread::startVirtualThread, route);
+  }
+
+  /** Adds a route that runs on {@code executor} instead of a virtual thread of its own. */
+  public void addRoute(String method, String pattern, Executor executor, HttpRoute route) {
+    entries.add(new Entry(method, splitPath(pattern), route, executor));
   }
 
   /** Returns the matching route, or one that answers 404 or 405. */
@@ -74,7 +80,7 @@ public final class HttpRouter {
                     "Method Not Allowed",
                     "method=%s, expected %s".formatted(method, allowedMethods))
                 .withHeader("allow", allowedMethods);
-    return new Match(_ -> reply.toFuture(), Map.of());
+    return new Match(_ -> reply.toFuture(), Runnable::run, Map.of());
   }
 
   private static List<String> splitPath(String path) {

@@ -1,6 +1,7 @@
 package io.yardmaster.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -32,6 +33,9 @@ public final class HttpServer implements AutoCloseable {
 
   /** A connection buffers up to 96 KiB of headers and body before its load is admitted. */
   private static final long HEAP_BYTES_PER_CONNECTION = 256 * 1024;
+
+  /** The loads that fit in one socket read of 64 KiB. Above this, Netty closes the connection. */
+  private static final int MAX_PIPELINE_DEPTH = 512;
 
   private final HttpRouter router;
   private final Optional<SslContext> tls;
@@ -87,6 +91,7 @@ public final class HttpServer implements AutoCloseable {
     }
     channel.closeFuture().addListener(_ -> connectionSlots.release());
 
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     ChannelPipeline pipeline = channel.pipeline();
     tls.ifPresent(
         context ->
@@ -103,7 +108,7 @@ public final class HttpServer implements AutoCloseable {
                 DefaultHttpHeadersFactory.headersFactory().withValueValidation(false));
     pipeline.addLast(
         new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
-        new HttpServerCodec(decoding),
+        new HttpServerCodec(decoding, MAX_PIPELINE_DEPTH),
         new HttpConnection(
             channel, router, connectionSlots.availablePermits() >= reservedSlotCount));
   }

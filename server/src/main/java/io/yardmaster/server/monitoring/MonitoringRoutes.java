@@ -13,6 +13,7 @@ import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -23,19 +24,23 @@ public record MonitoringRoutes(
     ClusterContext cluster, PrometheusMeterRegistry registry, BooleanSupplier isServing) {
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
 
-  public void addRoutes(HttpRouter router) {
+  /**
+   * The executors must use platform threads: a virtual one queues behind every runnable session.
+   */
+  public void addRoutes(HttpRouter router, Executor healthExecutor, Executor metricsExecutor) {
     new ClusterGauges(cluster).registerGauges();
     router.addRoute(
         "GET",
         "/metrics",
+        metricsExecutor,
         _ ->
             HttpReply.ofBytes(
                     200,
                     "text/plain; version=0.0.4; charset=utf-8",
                     registry.scrape().getBytes(UTF_8))
                 .toFuture());
-    router.addRoute("GET", "/api/health", _ -> getHealth().toFuture());
-    router.addRoute("GET", "/api/ready", _ -> checkReadiness());
+    router.addRoute("GET", "/api/health", healthExecutor, _ -> getHealth().toFuture());
+    router.addRoute("GET", "/api/ready", healthExecutor, _ -> checkReadiness());
   }
 
   /** Uses local state only, so that it answers without a master too. */

@@ -11,12 +11,16 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Isolated("One test occupies the JVM's scheduler of virtual threads")
 class HttpServerTest {
   private static final String PUT = "PUT /count/a%20b HTTP/1.1\r\n";
   private static final String CLOSE = "Connection: close\r\n\r\n";
@@ -29,6 +33,11 @@ class HttpServerTest {
   void startServer() throws IOException {
     HttpRouter router = new HttpRouter();
     router.addRoute("PUT", "/count/{name}", this::countBytes);
+    router.addRoute(
+        "GET",
+        "/health",
+        task -> Thread.ofPlatform().start(task),
+        _ -> HttpReply.ofText(200, "healthy").toFuture());
     server =
         HttpServer.start(
             Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"), router);
@@ -92,6 +101,36 @@ class HttpServerTest {
       client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
 
       assertThat(client.getInputStream()).asString(UTF_8).contains("connection: close");
+    }
+  }
+
+  @Test
+  void answersALongPipelineAfterAHalfClose() throws IOException {
+    sendText((PUT + "Content-Length: 1\r\n\r\nx").repeat(300));
+
+    socket.shutdownOutput();
+
+    assertThat(Pattern.compile("a b=1").matcher(readUntilClosed()).results()).hasSize(300);
+  }
+
+  @Test
+  void answersOnARouteExecutorWhileEveryCarrierThreadIsBusy() throws IOException {
+    AtomicBoolean finished = new AtomicBoolean();
+    try {
+      for (int i = 0; i < Runtime.getRuntime().availableProcessors(); i++) {
+        Thread.startVirtualThread(
+            () -> {
+              while (!finished.get()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+
+      sendText("GET /health HTTP/1.1\r\n" + CLOSE);
+
+      assertThat(readUntilClosed()).endsWith("healthy");
+    } finally {
+      finished.set(true);
     }
   }
 
