@@ -118,6 +118,11 @@ public final class SqlText {
     return type == SELECT || type == WITH || type == LEFT_PARENTHESIS;
   }
 
+  /** Returns whether a string literal has a prefix such as {@code _utf8}. */
+  public boolean hasCharacterSetPrefix() {
+    return tokens.stream().anyMatch(token -> token.getType() == SqlParser.CHARACTER_SET_PREFIX);
+  }
+
   /** Splits the text at semicolons, and omits empty statements. */
   public List<SqlText> splitStatements() {
     List<SqlText> statements = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.yardmaster.acceptance.sql;
 
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,12 +26,16 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Packets that no driver would send, and packets at the size limits. */
 @Timeout(120)
 class PacketTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final int ERROR_HEADER = 0xFF;
+  private static final int LATIN1_COLLATION = 8;
+  private static final int GBK_COLLATION = 28;
   private static final byte[] QUIT = {0x01};
 
   /** PROTOCOL_41 and SECURE_CONNECTION, for root without a password. */
@@ -130,6 +135,77 @@ class PacketTest {
 
       assertThat(rows.getFirst().length()).isEqualTo(17 * 1_000_001 + 3);
     }
+  }
+
+  @Test
+  void convertsTextInTheCharacterSetOfTheHandshakeEvenAfterAReset() throws IOException {
+    // The euro sign is 0x80 in latin1, and three bytes in UTF-8.
+    String query = "\003SELECT concat('\200', length('\200'), @@character_set_results)";
+
+    assertThat(exchangeInLatin1(query, "\037", query))
+        .filteredOn("\010\2003latin1"::equals)
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\003SET NAMES utf8mb4", "\003/*!40101 SET NAMES utf8 */", "\021root\0\0\0\055\0"})
+  void changesTheCharacterSet(String command) throws IOException {
+    assertThat(exchangeInLatin1(command, "\003SELECT length('\303\251')")).contains("\0012");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\003SET NAMES utf8mb4; SELECT '\303\251'", "\003SELECT _utf8'\303\251'"})
+  void refusesTwoCharacterSetsInOneCommand(String command) throws IOException {
+    assertThat(exchangeInLatin1(command).getLast()).contains("character_set_client=latin1");
+  }
+
+  @Test
+  void refusesAHandshakeWithAnUnsupportedCharacterSet() throws IOException {
+    assertThat(exchangePackets(List.of(createLogin(GBK_COLLATION))).getLast())
+        .asString(UTF_8)
+        .contains("collationId=28");
+  }
+
+  @Test
+  void keepsMultipleStatementsDisabledAfterAReset() throws IOException {
+    byte[] login = createLogin(LATIN1_COLLATION);
+    List<byte[]> packets =
+        List.of(
+            login,
+            HEX.parseHex("1b0100"),
+            HEX.parseHex("1f"),
+            "\003SELECT 1; SELECT 2".getBytes(UTF_8));
+
+    assertThat(exchangePackets(packets).getLast())
+        .asString(UTF_8)
+        .contains("has not enabled multiple statements");
+  }
+
+  @Test
+  void endsARowOfExactlyOnePacketWithAnEmptyPacket() throws IOException {
+    // Each of the 17 values has a length prefix of 4 bytes.
+    String query =
+        "\003SELECT %s repeat('x', %d) FROM (SELECT repeat('x', 1000000) AS text) t"
+            .formatted("text, ".repeat(16), 0xFFFFFF - 16_000_000 - 17 * 4);
+
+    assertThat(exchangePackets(List.of(LOGIN, query.getBytes(UTF_8))))
+        .map(packet -> packet.length)
+        .containsSequence(0xFFFFFF, 0);
+  }
+
+  private static byte[] createLogin(int collationId) {
+    byte[] login = LOGIN.clone();
+    login[2] = 1; // CLIENT_MULTI_STATEMENTS
+    login[8] = (byte) collationId;
+    return login;
+  }
+
+  /** Each character of the commands and of the responses stands for one byte. */
+  private static List<String> exchangeInLatin1(String... commands) throws IOException {
+    List<byte[]> packets = new ArrayList<>(List.of(createLogin(LATIN1_COLLATION)));
+    Arrays.stream(commands).forEach(command -> packets.add(command.getBytes(ISO_8859_1)));
+    return exchangePackets(packets).stream().map(packet -> new String(packet, ISO_8859_1)).toList();
   }
 
   private static byte[] mutateBytes(byte[] original, int keptLength, Random random) {

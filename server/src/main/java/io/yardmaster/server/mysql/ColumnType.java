@@ -4,6 +4,7 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.statement.session.CharacterSet;
 
 /**
  * A column's type as MySQL describes it.
@@ -11,10 +12,6 @@ import io.yardmaster.protocol.DataType;
  * @param length the display width in bytes
  */
 record ColumnType(int code, int length, int decimals) {
-  /** utf8mb4_general_ci, which every driver knows. */
-  static final int UTF8MB4_COLLATION = 45;
-
-  static final int BINARY_COLLATION = 63;
 
   static final int DECIMAL = 0x00;
   static final int TINY = 0x01;
@@ -31,17 +28,18 @@ record ColumnType(int code, int length, int decimals) {
   static final int DATETIME = 0x0C;
   static final int YEAR = 0x0D;
   static final int NEW_DECIMAL = 0xF6;
+  static final int TINY_BLOB = 0xF9;
+  static final int BLOB = 0xFC;
   static final int VAR_STRING = 0xFD;
 
   /** The value of {@link #decimals} for a type without a fixed number of fraction digits. */
   private static final int VARIABLE_DECIMALS = 31;
 
-  /** Drivers divide a string's length by this to get its length in characters. */
-  private static final int MAX_BYTES_PER_CHARACTER = 4;
+  private static final int BINARY_COLLATION = 63;
 
   private static final int UNBOUNDED_STRING_LENGTH = 65_535;
 
-  static ColumnType fromColumn(ResultColumn column) {
+  static ColumnType fromColumn(ResultColumn column, CharacterSet characterSet) {
     DataType type = column.type();
     ColumnDefinition origin = column.origin() == null ? null : column.origin().definition();
     return switch (type.getKind()) {
@@ -64,12 +62,12 @@ record ColumnType(int code, int length, int decimals) {
               VAR_STRING,
               origin == null || origin.getMaxLength() == 0
                   ? UNBOUNDED_STRING_LENGTH
-                  : origin.getMaxLength() * MAX_BYTES_PER_CHARACTER,
+                  : origin.getMaxLength() * characterSet.getMaxBytesPerCharacter(),
               VARIABLE_DECIMALS);
     };
   }
 
-  int getCollation() {
-    return code == VAR_STRING ? UTF8MB4_COLLATION : BINARY_COLLATION;
+  int getCollation(CharacterSet characterSet) {
+    return code == VAR_STRING ? characterSet.getCollationId() : BINARY_COLLATION;
   }
 }

@@ -9,6 +9,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.SqlSession;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.StatementRequest;
 import io.yardmaster.statement.session.StatementResult;
@@ -52,36 +53,48 @@ final class CommandProcessor implements AutoCloseable {
       PacketChannel packets,
       ResponseWriter responses,
       ServerResources resources,
-      Capabilities capabilities) {
+      boolean allowsMultipleStatements) {
     this.session = session;
     this.packets = packets;
     this.responses = responses;
     this.resources = resources;
-    this.allowsMultipleStatements = capabilities.contains(Capabilities.MULTI_STATEMENTS);
+    this.allowsMultipleStatements = allowsMultipleStatements;
   }
 
   SqlSession getSession() {
     return session;
   }
 
+  boolean allowsMultipleStatements() {
+    return allowsMultipleStatements;
+  }
+
+  CharacterSet getCharacterSet() {
+    return session.getState().getVariables().getClientCharacterSet();
+  }
+
   void processCommand(int command, ByteBuf payload) {
     switch (command) {
-      case COM_QUERY -> executeText(WireFormat.readText(payload));
-      case COM_INIT_DB -> useDatabase(WireFormat.readText(payload));
+      case COM_QUERY -> executeQuery(QueryText.decode(payload, getCharacterSet()));
+      case COM_INIT_DB -> useDatabase(WireFormat.decodeText(payload, getCharacterSet()));
       case COM_PROCESS_KILL -> executeText("KILL " + payload.readUnsignedIntLE());
-      case COM_FIELD_LIST -> listFields(WireFormat.readNullTerminated(payload));
+      case COM_FIELD_LIST ->
+          listFields(
+              WireFormat.decodeText(WireFormat.readNullTerminated(payload), getCharacterSet()));
       case COM_STATISTICS -> writeStatistics();
       case COM_PING -> writeOk();
       case COM_SET_OPTION -> {
         allowsMultipleStatements = payload.readShortLE() == OPTION_MULTI_STATEMENTS_ON;
         responses.writeEndOfRows(getStatus());
       }
-      case COM_STMT_PREPARE -> prepareStatement(SqlText.tokenize(WireFormat.readText(payload)));
+      case COM_STMT_PREPARE -> prepareStatement(QueryText.decode(payload, getCharacterSet()));
       case COM_STMT_EXECUTE -> {
         PreparedStatement statement = getPreparedStatement(payload.readIntLE());
         executeStatement(
             new StatementRequest(
-                statement.getText(), statement.readParameters(payload), statement.getDatabase()),
+                statement.getText(),
+                statement.readParameters(payload, getCharacterSet()),
+                statement.getDatabase()),
             RowFormat.BINARY,
             0);
       }
@@ -120,7 +133,11 @@ final class CommandProcessor implements AutoCloseable {
   }
 
   private void executeText(String sql) {
-    List<SqlText> statements = SqlText.tokenize(sql).splitStatements();
+    executeStatement(session.createRequest(SqlText.tokenize(sql)), RowFormat.TEXT, 0);
+  }
+
+  private void executeQuery(QueryText query) {
+    List<SqlText> statements = query.text().splitStatements();
     if (statements.isEmpty()) {
       writeOk();
     } else if (statements.size() > 1 && !allowsMultipleStatements) {
@@ -130,6 +147,7 @@ final class CommandProcessor implements AutoCloseable {
           statements.size());
     }
     for (int index = 0; index < statements.size(); index++) {
+      query.checkEncoding(statements.get(index), getCharacterSet());
       executeStatement(
           session.createRequest(statements.get(index)),
           RowFormat.TEXT,
@@ -138,12 +156,16 @@ final class CommandProcessor implements AutoCloseable {
   }
 
   private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
-    ResponseWriter.StatementResponse response = responses.beginResponse(format, getStatus());
+    ResponseWriter.StatementResponse response =
+        responses.beginResponse(format, getStatus() | extraStatus);
     StatementResult result = session.executeStatement(request, response);
+    responses.setCharacterSet(session.getState().getVariables().getResultCharacterSet());
     response.finishResponse(result, getStatus() | extraStatus);
   }
 
-  private void prepareStatement(SqlText text) {
+  private void prepareStatement(QueryText query) {
+    SqlText text = query.text();
+    query.checkEncoding(text, getCharacterSet());
     SqlLimits.checkLimit("the parameter count", text.parameterCount(), MAX_PARAMETER_COUNT);
     if (preparedStatements.size() >= MAX_PREPARED_STATEMENTS) {
       throw createError(

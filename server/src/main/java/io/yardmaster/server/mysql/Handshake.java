@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.yardmaster.statement.security.Authenticator.Login;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.ScrambleScheme;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.session.SystemVariables;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -110,7 +111,7 @@ final class Handshake {
         .writeBytes(nonce, 0, NONCE_FIRST_PART_LENGTH)
         .writeByte(0)
         .writeShortLE(capabilities.flags())
-        .writeByte(ColumnType.UTF8MB4_COLLATION)
+        .writeByte(CharacterSet.UTF8MB4.getCollationId())
         .writeShortLE(ResponseWriter.STATUS_AUTOCOMMIT)
         .writeShortLE(capabilities.flags() >>> Short.SIZE)
         .writeByte(NONCE_LENGTH + 1)
@@ -136,7 +137,7 @@ final class Handshake {
     packets.endPacket();
     ByteBuf payload = exchangePackets();
     if (encrypted) {
-      return WireFormat.readNullTerminated(payload);
+      return WireFormat.decodeText(WireFormat.readNullTerminated(payload), CharacterSet.UTF8MB4);
     }
     if (isSingleByte(payload, REQUEST_PUBLIC_KEY)) {
       packets

@@ -2,40 +2,66 @@ package io.yardmaster.server.mysql;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.yardmaster.statement.security.ScrambleScheme;
+import io.yardmaster.statement.session.CharacterSet;
 
 /** The credentials in a client's first packet, or in {@code COM_CHANGE_USER}. */
-record HandshakeResponse(String user, byte[] scramble, String database, String pluginName) {
+record HandshakeResponse(
+    String user, byte[] scramble, String database, String pluginName, CharacterSet characterSet) {
   /** The flags, the packet limit, the collation and padding. An SSL request has nothing else. */
   static final int FIXED_LENGTH = 32;
 
+  private static final int COLLATION_OFFSET = 8;
+
   static HandshakeResponse decode(ByteBuf payload, Capabilities capabilities) {
-    payload.skipBytes(FIXED_LENGTH);
-    String user = WireFormat.readNullTerminated(payload);
+    CharacterSet characterSet =
+        CharacterSet.fromCollationId(
+            payload.readSlice(FIXED_LENGTH).getUnsignedByte(COLLATION_OFFSET));
+    ByteBuf user = WireFormat.readNullTerminated(payload);
     ByteBuf scramble =
         capabilities.contains(Capabilities.PLUGIN_AUTH_LENENC_CLIENT_DATA)
             ? WireFormat.readLengthEncoded(payload)
             : payload.readSlice(payload.readUnsignedByte());
-    String database =
+    ByteBuf database =
         capabilities.contains(Capabilities.CONNECT_WITH_DB)
             ? WireFormat.readNullTerminated(payload)
-            : "";
-    return new HandshakeResponse(
-        user, ByteBufUtil.getBytes(scramble), database, readPluginName(payload, capabilities));
+            : Unpooled.EMPTY_BUFFER;
+    return decodeFields(
+        user, scramble, database, readPluginName(payload, capabilities), characterSet);
   }
 
-  static HandshakeResponse decodeChangeUser(ByteBuf payload, Capabilities capabilities) {
-    String user = WireFormat.readNullTerminated(payload);
+  /** {@code currentCharacterSet} stays unless the packet has a collation. */
+  static HandshakeResponse decodeChangeUser(
+      ByteBuf payload, Capabilities capabilities, CharacterSet currentCharacterSet) {
+    ByteBuf user = WireFormat.readNullTerminated(payload);
     ByteBuf scramble = payload.readSlice(payload.readUnsignedByte());
-    String database = WireFormat.readNullTerminated(payload);
-    payload.skipBytes(Math.min(Short.BYTES, payload.readableBytes())); // The optional collation.
+    ByteBuf database = WireFormat.readNullTerminated(payload);
+    CharacterSet characterSet =
+        payload.isReadable()
+            ? CharacterSet.fromCollationId(payload.readUnsignedShortLE())
+            : currentCharacterSet;
+    return decodeFields(
+        user, scramble, database, readPluginName(payload, capabilities), characterSet);
+  }
+
+  private static HandshakeResponse decodeFields(
+      ByteBuf user,
+      ByteBuf scramble,
+      ByteBuf database,
+      String pluginName,
+      CharacterSet characterSet) {
     return new HandshakeResponse(
-        user, ByteBufUtil.getBytes(scramble), database, readPluginName(payload, capabilities));
+        WireFormat.decodeText(user, characterSet),
+        ByteBufUtil.getBytes(scramble),
+        WireFormat.decodeText(database, characterSet),
+        pluginName,
+        characterSet);
   }
 
   private static String readPluginName(ByteBuf payload, Capabilities capabilities) {
     return capabilities.contains(Capabilities.PLUGIN_AUTH)
-        ? WireFormat.readNullTerminated(payload)
+        ? WireFormat.decodeText(WireFormat.readNullTerminated(payload), CharacterSet.UTF8MB4)
         : ScrambleScheme.NATIVE.getPluginName();
   }
 }

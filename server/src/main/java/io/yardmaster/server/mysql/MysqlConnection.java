@@ -6,6 +6,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.yardmaster.statement.SqlSession;
 import io.yardmaster.statement.security.AuditLog;
 import io.yardmaster.statement.security.Identity;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.StatementSettings;
 import io.yardmaster.statement.session.SystemVariables;
@@ -100,9 +101,15 @@ final class MysqlConnection implements Runnable {
         return false;
       }
       case COM_CHANGE_USER ->
-          logIn(HandshakeResponse.decodeChangeUser(payload, handshake.getCapabilities()));
+          logIn(
+              HandshakeResponse.decodeChangeUser(
+                  payload, handshake.getCapabilities(), current.getCharacterSet()));
+      // MySQL would return to its default character set, although the client keeps its own.
       case COM_RESET_CONNECTION ->
-          startSession(state.getIdentity(), Strings.nullToEmpty(state.getDatabase()));
+          startSession(
+              state.getIdentity(),
+              Strings.nullToEmpty(state.getDatabase()),
+              current.getCharacterSet());
       default -> {
         try {
           current.processCommand(command, payload);
@@ -117,14 +124,20 @@ final class MysqlConnection implements Runnable {
   private void logIn(HandshakeResponse response) {
     Identity identity = handshake.authenticateClient(response);
     AuditLog.recordLogin(identity, "OK");
-    startSession(identity, response.database());
+    startSession(identity, response.database(), response.characterSet());
   }
 
-  private void startSession(Identity identity, String database) {
+  private void startSession(Identity identity, String database, CharacterSet characterSet) {
     findProcessor().ifPresent(CommandProcessor::close);
     SqlSession session = resources.sessions().openSession(connectionId, identity, channel::close);
+    session.getState().setCharacterSet(characterSet);
+    responses.setCharacterSet(characterSet);
+    boolean allowsMultipleStatements =
+        findProcessor()
+            .map(CommandProcessor::allowsMultipleStatements)
+            .orElse(handshake.getCapabilities().contains(Capabilities.MULTI_STATEMENTS));
     CommandProcessor newProcessor =
-        new CommandProcessor(session, packets, responses, resources, handshake.getCapabilities());
+        new CommandProcessor(session, packets, responses, resources, allowsMultipleStatements);
     processor = newProcessor;
     newProcessor.useDatabase(database);
   }

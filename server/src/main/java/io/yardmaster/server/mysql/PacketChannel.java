@@ -61,10 +61,12 @@ final class PacketChannel implements AutoCloseable {
     return input.readBytes(length, PAYLOAD_TIMEOUT);
   }
 
-  /** Returns the buffer for a packet's payload; call {@link #endPacket} after writing it. */
+  /**
+   * Returns the buffer for a packet's payload, which is discarded unless {@link #endPacket}
+   * follows.
+   */
   ByteBuf beginPacket() {
-    packetStart = output.writerIndex();
-    return output.writeInt(0);
+    return output.writerIndex(packetStart).writeInt(0);
   }
 
   /** Blocks while the client is behind, which is the back-pressure on a result. */
@@ -75,7 +77,8 @@ final class PacketChannel implements AutoCloseable {
     } else {
       splitPacket(length);
     }
-    if (output.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
+    packetStart = output.writerIndex();
+    if (packetStart >= FLUSH_THRESHOLD_BYTES) {
       flushPackets();
     }
   }
@@ -95,6 +98,7 @@ final class PacketChannel implements AutoCloseable {
             : FLUSH_THRESHOLD_BYTES + INITIAL_BUFFER_BYTES;
     lastWrite = channel.writeAndFlush(output);
     output = Unpooled.buffer(capacity);
+    packetStart = 0;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.statement.session.CharacterSet;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
@@ -27,7 +28,7 @@ final class ParameterDecoder {
   private ParameterDecoder() {}
 
   /** Returns null, or a Long, Double, BigDecimal, LocalDate, LocalDateTime or String. */
-  static @Nullable Object readValue(ByteBuf input, int typeAndFlags) {
+  static @Nullable Object readValue(ByteBuf input, int typeAndFlags, CharacterSet characterSet) {
     boolean unsigned = (typeAndFlags & UNSIGNED_FLAG) != 0;
     return switch (typeAndFlags & 0xFF) {
       case ColumnType.NULL -> null;
@@ -44,8 +45,15 @@ final class ParameterDecoder {
       case ColumnType.DATETIME, ColumnType.TIMESTAMP -> readDateTime(input);
       case ColumnType.TIME -> readTime(input);
       case ColumnType.DECIMAL, ColumnType.NEW_DECIMAL -> readDecimal(input);
-      default -> WireFormat.readText(WireFormat.readLengthEncoded(input));
+      default -> decodeString(WireFormat.readLengthEncoded(input), typeAndFlags, characterSet);
     };
+  }
+
+  /** As in MySQL, the four BLOB types are not converted from {@code characterSet}. */
+  static String decodeString(ByteBuf bytes, int typeAndFlags, CharacterSet characterSet) {
+    int type = typeAndFlags & 0xFF;
+    boolean isBlob = type >= ColumnType.TINY_BLOB && type <= ColumnType.BLOB;
+    return WireFormat.decodeText(bytes, isBlob ? CharacterSet.UTF8MB4 : characterSet);
   }
 
   private static Number decodeLong(long bits, boolean unsigned) {
@@ -53,7 +61,7 @@ final class ParameterDecoder {
   }
 
   private static BigDecimal readDecimal(ByteBuf input) {
-    String text = WireFormat.readText(WireFormat.readLengthEncoded(input));
+    String text = WireFormat.decodeText(WireFormat.readLengthEncoded(input), CharacterSet.ASCII);
     checkValid(DECIMAL_TEXT.matcher(text).matches(), "Invalid DECIMAL parameter '%.100s'", text);
     BigDecimal value = new BigDecimal(text);
     return value.setScale(Math.max(0, value.scale()));

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.support.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,14 +71,11 @@ final class PreparedStatement implements AutoCloseable {
   }
 
   /** Reads the rest of a {@code COM_STMT_EXECUTE} packet, and consumes the long data. */
-  List<@Nullable Object> readParameters(ByteBuf payload) {
+  List<@Nullable Object> readParameters(ByteBuf payload, CharacterSet characterSet) {
     try {
-      if (longDataFailure != null) {
-        throw longDataFailure;
-      }
       // A server may decline the cursor in the flags. The iteration count is always 1.
       payload.skipBytes(Byte.BYTES + Integer.BYTES);
-      return parameterCount == 0 ? new ArrayList<>() : readValues(payload);
+      return parameterCount == 0 ? new ArrayList<>() : readValues(payload, characterSet);
     } finally {
       discardLongData();
     }
@@ -98,13 +96,17 @@ final class PreparedStatement implements AutoCloseable {
     memory.releaseBytes(getRetainedBytes());
   }
 
-  private List<@Nullable Object> readValues(ByteBuf payload) {
+  private List<@Nullable Object> readValues(ByteBuf payload, CharacterSet characterSet) {
     BitSet nulls =
         BitSet.valueOf(payload.readSlice(Math.ceilDiv(parameterCount, Byte.SIZE)).nioBuffer());
     if (payload.readBoolean()) {
       int[] newTypes = new int[parameterCount];
       Arrays.setAll(newTypes, _ -> payload.readUnsignedShortLE());
       parameterTypes = newTypes;
+    }
+    // The new types stay even if this execution fails, because the client does not repeat them.
+    if (longDataFailure != null) {
+      throw longDataFailure;
     }
     if (parameterTypes == null) {
       throw new ProtocolException(
@@ -115,10 +117,12 @@ final class PreparedStatement implements AutoCloseable {
     for (int index = 0; index < parameterCount; index++) {
       ByteBuf data = longData.get(index);
       if (data != null) {
-        values.add(WireFormat.readText(data));
+        values.add(ParameterDecoder.decodeString(data, parameterTypes[index], characterSet));
       } else {
         values.add(
-            nulls.get(index) ? null : ParameterDecoder.readValue(payload, parameterTypes[index]));
+            nulls.get(index)
+                ? null
+                : ParameterDecoder.readValue(payload, parameterTypes[index], characterSet));
       }
     }
     return values;

@@ -1,6 +1,5 @@
 package io.yardmaster.server.mysql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -13,6 +12,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.session.ResultSink;
 import io.yardmaster.statement.session.StatementResult;
 import java.util.Arrays;
@@ -40,6 +40,7 @@ final class ResponseWriter {
 
   private final PacketChannel packets;
   private final Handshake handshake;
+  private CharacterSet characterSet = CharacterSet.UTF8MB4;
 
   ResponseWriter(PacketChannel packets, Handshake handshake) {
     this.packets = packets;
@@ -59,7 +60,7 @@ final class ResponseWriter {
 
     @Override
     public void acceptColumns(List<ResultColumn> columns) {
-      types = columns.stream().map(ColumnType::fromColumn).toList();
+      types = columns.stream().map(column -> ColumnType.fromColumn(column, characterSet)).toList();
       WireFormat.writeLength(packets.beginPacket(), columns.size());
       packets.endPacket();
       writeColumnBlock(columns, initialStatus);
@@ -70,7 +71,7 @@ final class ResponseWriter {
       Vector[] columns = new Vector[batch.getColumnCount()];
       Arrays.setAll(columns, batch::getColumn);
       for (int row = 0; row < batch.getRowCount(); row++) {
-        format.writeRow(packets.beginPacket(), columns, types, row);
+        format.writeRow(packets.beginPacket(), columns, types, row, characterSet);
         packets.endPacket();
       }
     }
@@ -82,6 +83,10 @@ final class ResponseWriter {
         writeOk(result, status);
       }
     }
+  }
+
+  void setCharacterSet(CharacterSet resultCharacterSet) {
+    characterSet = resultCharacterSet;
   }
 
   StatementResponse beginResponse(RowFormat format, int status) {
@@ -144,8 +149,9 @@ final class ResponseWriter {
         .beginPacket()
         .writeByte(ERROR_HEADER)
         .writeShortLE(error.getNumber())
-        .writeCharSequence(
-            "#" + error.getSqlState() + Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."), UTF_8);
+        .writeBytes(
+            characterSet.encodeMetadata(
+                "#" + error.getSqlState() + Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...")));
     packets.endPacket();
   }
 
@@ -155,7 +161,7 @@ final class ResponseWriter {
     WireFormat.writeLength(output, 0); // The last insert id.
     output.writeShortLE(status).writeShortLE(0); // No warnings.
     if (!result.info().isEmpty()) {
-      WireFormat.writeLengthEncoded(output, result.info());
+      WireFormat.writeLengthEncoded(output, characterSet.encodeMetadata(result.info()));
     }
     packets.endPacket();
   }
@@ -173,7 +179,7 @@ final class ResponseWriter {
   @CanIgnoreReturnValue
   private ByteBuf beginColumnPacket(ResultColumn column) {
     ResultColumn.Origin origin = requireNonNullElse(column.origin(), NO_ORIGIN);
-    ColumnType type = ColumnType.fromColumn(column);
+    ColumnType type = ColumnType.fromColumn(column, characterSet);
     ByteBuf output = packets.beginPacket();
     for (String name :
         List.of(
@@ -183,11 +189,11 @@ final class ResponseWriter {
             origin.table(),
             column.name(),
             origin.definition().getName())) {
-      WireFormat.writeLengthEncoded(output, name);
+      WireFormat.writeLengthEncoded(output, characterSet.encodeMetadata(name));
     }
     return output
         .writeByte(COLUMN_FIXED_FIELDS_LENGTH)
-        .writeShortLE(type.getCollation())
+        .writeShortLE(type.getCollation(characterSet))
         .writeIntLE(type.length())
         .writeByte(type.code())
         .writeShortLE(0) // No flags: an outer join can put NULL into any column.

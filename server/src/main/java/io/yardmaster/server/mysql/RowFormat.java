@@ -1,31 +1,39 @@
 package io.yardmaster.server.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.statement.session.CharacterSet;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.util.List;
 
-/** Encodes result rows from column vectors. Strings are copied as bytes, never decoded. */
+/** Encodes result rows from column vectors. For a UTF-8 client, strings are copied as bytes. */
 enum RowFormat {
   /** For {@code COM_QUERY}. */
   TEXT {
     @Override
-    void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row) {
+    void writeRow(
+        ByteBuf output,
+        Vector[] columns,
+        List<ColumnType> types,
+        int row,
+        CharacterSet characterSet) {
       for (int index = 0; index < columns.length; index++) {
         Vector column = columns[index];
         if (column.isNull(row)) {
           output.writeByte(WireFormat.NULL_MARKER);
         } else if (types.get(index).code() == ColumnType.DATETIME) {
           WireFormat.writeLengthEncoded(
-              output, formatDateTime(column, row, types.get(index).decimals()));
+              output, formatDateTime(column, row, types.get(index).decimals()).getBytes(UTF_8));
         } else {
-          writeText(output, column, row);
+          writeText(output, column, row, characterSet);
         }
       }
     }
@@ -34,7 +42,12 @@ enum RowFormat {
   /** For {@code COM_STMT_EXECUTE}. */
   BINARY {
     @Override
-    void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row) {
+    void writeRow(
+        ByteBuf output,
+        Vector[] columns,
+        List<ColumnType> types,
+        int row,
+        CharacterSet characterSet) {
       int bitmapStart = output.writeByte(0).writerIndex();
       output.writeZero(Math.ceilDiv(columns.length + NULL_BITMAP_OFFSET, Byte.SIZE));
       for (int index = 0; index < columns.length; index++) {
@@ -43,7 +56,7 @@ enum RowFormat {
           int byteIndex = bitmapStart + bit / Byte.SIZE;
           output.setByte(byteIndex, output.getByte(byteIndex) | (1 << (bit % Byte.SIZE)));
         } else {
-          writeBinary(output, columns[index], row);
+          writeBinary(output, columns[index], row, characterSet);
         }
       }
     }
@@ -55,15 +68,20 @@ enum RowFormat {
   private static final int SECONDS_LENGTH = 7;
   private static final int MICROSECONDS_LENGTH = 11;
 
-  abstract void writeRow(ByteBuf output, Vector[] columns, List<ColumnType> types, int row);
+  abstract void writeRow(
+      ByteBuf output, Vector[] columns, List<ColumnType> types, int row, CharacterSet characterSet);
 
-  private static void writeText(ByteBuf output, Vector column, int row) {
-    if (Types.isString(column.getType())) {
+  private static void writeText(ByteBuf output, Vector column, int row, CharacterSet characterSet) {
+    if (!Types.isString(column.getType())) {
+      WireFormat.writeLengthEncoded(output, formatValue(column, row).getBytes(UTF_8));
+    } else if (characterSet == CharacterSet.UTF8MB4) {
       int length = column.getStringLength(row);
       WireFormat.writeLength(output, length);
       output.writeBytes(column.getStringBytes(), column.getStringOffset(row), length);
     } else {
-      WireFormat.writeLengthEncoded(output, formatValue(column, row));
+      ByteBuffer bytes = characterSet.encodeValue(formatValue(column, row));
+      WireFormat.writeLength(output, bytes.remaining());
+      output.writeBytes(bytes);
     }
   }
 
@@ -85,7 +103,8 @@ enum RowFormat {
     return text.substring(0, length);
   }
 
-  private static void writeBinary(ByteBuf output, Vector column, int row) {
+  private static void writeBinary(
+      ByteBuf output, Vector column, int row, CharacterSet characterSet) {
     switch (column.getType().getKind()) {
       case BOOLEAN, TINYINT -> output.writeByte((int) column.getLong(row));
       case SMALLINT -> output.writeShortLE((int) column.getLong(row));
@@ -96,7 +115,7 @@ enum RowFormat {
       case DATE ->
           writeDate(output.writeByte(DATE_LENGTH), LocalDate.ofEpochDay(column.getLong(row)));
       case DATETIME -> writeDateTime(output, Dates.toDateTime(column.getLong(row)));
-      default -> writeText(output, column, row);
+      default -> writeText(output, column, row, characterSet);
     }
   }
 

@@ -3,9 +3,7 @@ package io.yardmaster.server.mysql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
-import java.nio.charset.CharacterCodingException;
+import io.yardmaster.statement.session.CharacterSet;
 import java.util.Objects;
 
 /**
@@ -42,8 +40,7 @@ final class WireFormat {
     };
   }
 
-  static void writeLengthEncoded(ByteBuf output, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
+  static void writeLengthEncoded(ByteBuf output, byte[] bytes) {
     writeLength(output, bytes.length);
     output.writeBytes(bytes);
   }
@@ -62,28 +59,15 @@ final class WireFormat {
   /**
    * Some clients omit the terminator of a packet's last field, so the packet's end counts as one.
    */
-  static String readNullTerminated(ByteBuf input) {
+  static ByteBuf readNullTerminated(ByteBuf input) {
     int length = input.bytesBefore((byte) 0);
     if (length < 0) {
-      return readText(input);
+      return input.readSlice(input.readableBytes());
     }
-    String text = readText(input.readSlice(length));
-    input.skipBytes(1);
-    return text;
+    return input.readSlice(length + 1).slice(0, length);
   }
 
-  /** Reads the remaining bytes. Malformed UTF-8 is refused, since replacing it would alter data. */
-  static String readText(ByteBuf input) {
-    try {
-      return UTF_8
-          .newDecoder()
-          .decode(input.readSlice(input.readableBytes()).nioBuffer())
-          .toString();
-    } catch (CharacterCodingException e) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_DATA,
-          "The packet is not valid UTF-8; set the client's character set to utf8mb4",
-          e);
-    }
+  static String decodeText(ByteBuf field, CharacterSet characterSet) {
+    return characterSet.decodeText(field.nioBuffer());
   }
 }

@@ -7,11 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlText;
+import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.support.MemoryBudget;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Random bytes either decode or fail with an exception that has a MySQL error. */
@@ -29,7 +33,8 @@ class PacketDecodingTest {
   void decodesOrRefusesAnyChangeOfUser() {
     fuzzDecoder(
         (payload, random) ->
-            HandshakeResponse.decodeChangeUser(payload, new Capabilities(random.nextInt())));
+            HandshakeResponse.decodeChangeUser(
+                payload, new Capabilities(random.nextInt()), CharacterSet.UTF8MB4));
   }
 
   @Test
@@ -43,7 +48,7 @@ class PacketDecodingTest {
             if (random.nextInt(4) == 0) {
               statement.appendLongData(random.nextInt(3), createPayload(random));
             }
-            statement.readParameters(payload);
+            statement.readParameters(payload, CharacterSet.UTF8MB4);
           }
         });
 
@@ -54,8 +59,34 @@ class PacketDecodingTest {
 
   @Test
   void decodesAnUnsignedBigintAboveTheSignedRange() {
-    assertThat(ParameterDecoder.readValue(Unpooled.copyLong(-1L), 0x8000 | ColumnType.LONGLONG))
+    assertThat(
+            ParameterDecoder.readValue(
+                Unpooled.copyLong(-1L), 0x8000 | ColumnType.LONGLONG, CharacterSet.UTF8MB4))
         .isEqualTo(new BigDecimal("18446744073709551615"));
+  }
+
+  @Test
+  void keepsTheParameterTypesOfAnExecutionWhoseLongDataFailed() {
+    PreparedStatement statement =
+        new PreparedStatement(
+            SqlText.tokenize("SELECT ?"), null, new MemoryBudget("the test", BUDGET_BYTES));
+    String bindBigint = "010800";
+    String bindDouble = "010500";
+    String keepTypes = "00";
+    assertThat(readParameters(statement, bindBigint + "0700000000000000")).containsExactly(7L);
+    statement.appendLongData(0, Unpooled.wrappedBuffer(new byte[Packet.MAX_COMMAND_LENGTH]));
+
+    assertThatThrownBy(() -> readParameters(statement, bindDouble))
+        .hasMessageContaining("the length of the parameters");
+
+    assertThat(readParameters(statement, keepTypes + "000000000000f83f")).containsExactly(1.5);
+  }
+
+  private static List<@Nullable Object> readParameters(
+      PreparedStatement statement, String hexAfterNullBitmap) {
+    return statement.readParameters(
+        Unpooled.wrappedBuffer(HexFormat.of().parseHex("000100000000" + hexAfterNullBitmap)),
+        CharacterSet.UTF8MB4);
   }
 
   private static void fuzzDecoder(BiConsumer<ByteBuf, SplittableRandom> decoder) {

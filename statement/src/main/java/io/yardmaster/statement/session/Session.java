@@ -58,6 +58,11 @@ public final class Session {
     return variables;
   }
 
+  /** Has the effect of SET NAMES. */
+  public void setCharacterSet(CharacterSet characterSet) {
+    variables = variables.withCharacterSet(characterSet.getSqlName());
+  }
+
   /** Returns the text of the running statement, without passwords. */
   public Optional<String> findRunningText() {
     return Optional.ofNullable(runningStatement)

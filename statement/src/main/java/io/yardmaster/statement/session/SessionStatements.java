@@ -118,8 +118,7 @@ public final class SessionStatements {
   private static SessionVariables assignCharacterSet(
       AssignCharacterSetContext assignment, SessionVariables variables) {
     return variables
-        .withSystemValue(
-            SystemVariables.CHARACTER_SET_CLIENT,
+        .withCharacterSet(
             assignment.name == null
                 ? SystemVariables.CHARACTER_SET
                 : Clauses.decodeNameOrString(assignment.name))

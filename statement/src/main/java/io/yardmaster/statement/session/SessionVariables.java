@@ -54,6 +54,14 @@ public final class SessionVariables {
     return Duration.ofSeconds(getInteger(variable));
   }
 
+  public CharacterSet getClientCharacterSet() {
+    return CharacterSet.fromName((String) getValue(SystemVariables.CHARACTER_SET_CLIENT));
+  }
+
+  public CharacterSet getResultCharacterSet() {
+    return CharacterSet.fromName((String) getValue(SystemVariables.CHARACTER_SET_RESULTS));
+  }
+
   /** Returns the system variables in name order. */
   public Map<String, Object> listSystemValues() {
     return Maps.transformValues(SystemVariables.BY_NAME, this::getValue);
@@ -77,6 +85,12 @@ public final class SessionVariables {
           "Cannot set %s to '%.200s': %s".formatted(variable.name(), text, e.getMessage()),
           e);
     }
+  }
+
+  SessionVariables withCharacterSet(String name) {
+    return withSystemValue(SystemVariables.CHARACTER_SET_CLIENT, name)
+        .withSystemValue(SystemVariables.CHARACTER_SET_CONNECTION, name)
+        .withSystemValue(SystemVariables.CHARACTER_SET_RESULTS, name);
   }
 
   SessionVariables withUserValue(String name, @Nullable Object value) {

@@ -60,14 +60,15 @@ public final class SystemVariables {
               "READ-(UN)?COMMITTED",
               "only READ-COMMITTED is supported: each statement reads its own snapshot"));
   static final SystemVariable CHARACTER_SET_CLIENT = ofCharacterSet("character_set_client");
+  static final SystemVariable CHARACTER_SET_CONNECTION = ofCharacterSet("character_set_connection");
+  static final SystemVariable CHARACTER_SET_RESULTS = ofCharacterSet("character_set_results");
   static final SystemVariable COLLATION_CONNECTION =
       new SystemVariable(
           "collation_connection",
           COLLATION,
           text -> {
-            // Drivers name a default collation when they connect. As in MySQL, the columns' own one
-            // wins.
-            checkArgument(Ascii.toLowerCase(text).startsWith("utf8"), "only UTF-8 is supported");
+            // Drivers name a collation when they connect. As in MySQL, that of the columns wins.
+            var _ = CharacterSet.fromName(text.replaceFirst("_.*", ""));
             return COLLATION;
           });
 
@@ -102,8 +103,8 @@ public final class SystemVariables {
           ISOLATION,
           CHARACTER_SET_CLIENT,
           COLLATION_CONNECTION,
-          ofCharacterSet("character_set_connection"),
-          ofCharacterSet("character_set_results"),
+          CHARACTER_SET_CONNECTION,
+          CHARACTER_SET_RESULTS,
           new SystemVariable(
               "sql_mode", "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES", SystemVariables::parseSqlMode));
 
@@ -182,7 +183,10 @@ public final class SystemVariables {
     return new SystemVariable(
         name,
         CHARACTER_SET,
-        createPatternParser("utf8(mb[34])?|binary|", "only UTF-8 is supported"));
+        text -> {
+          var _ = CharacterSet.fromName(text);
+          return text;
+        });
   }
 
   private static SystemVariable.Parser createPatternParser(String pattern, String message) {
