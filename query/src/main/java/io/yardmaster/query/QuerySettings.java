@@ -67,6 +67,13 @@ public final class QuerySettings {
           6,
           1,
           "The large queries that run at once on this coordinator.");
+  public static final Setting<Integer> EXPORT_CONCURRENCY =
+      Setting.ofInt(
+          "query_export_concurrency",
+          1,
+          1,
+          "The exports that start at once on this coordinator. Each counts until 250 ms after its first rows, and waits like a large query.");
+
   public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "query_small_max_queue_delay",
@@ -94,7 +101,7 @@ public final class QuerySettings {
           "query_max_queue_length",
           5_000,
           0,
-          "The most small queries, and the most large ones, that wait for admission.");
+          "The most queries of each class that wait for admission.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -109,6 +116,7 @@ public final class QuerySettings {
           LARGE_ROW_COUNT,
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,
+          EXPORT_CONCURRENCY,
           SMALL_MAX_QUEUE_DELAY,
           SMALL_QUEUE_TIMEOUT,
           LARGE_MAX_QUEUE_DELAY,

@@ -26,33 +26,49 @@ final class AdmissionController {
 
   private final AdmissionQueue smallQueries;
   private final AdmissionQueue largeQueries;
+  private final AdmissionQueue exports;
+  private final AdmissionQueue memoryQueue;
   private final int largeTabletCount;
   private final long largeRowCount;
 
   AdmissionController(Settings settings, MeterRegistry meterRegistry, EventLoop eventLoop) {
     int maxQueueLength = settings.get(QuerySettings.MAX_QUEUE_LENGTH);
+    AdmissionQueue.Limits smallLimits =
+        new AdmissionQueue.Limits(
+            settings.get(QuerySettings.SMALL_CONCURRENCY),
+            maxQueueLength,
+            "query_small",
+            settings.get(QuerySettings.SMALL_MAX_QUEUE_DELAY),
+            settings.get(QuerySettings.SMALL_QUEUE_TIMEOUT));
+    AdmissionQueue.Limits largeLimits =
+        new AdmissionQueue.Limits(
+            settings.get(QuerySettings.LARGE_CONCURRENCY),
+            maxQueueLength,
+            "query_large",
+            settings.get(QuerySettings.LARGE_MAX_QUEUE_DELAY),
+            settings.get(QuerySettings.LARGE_QUEUE_TIMEOUT));
     smallQueries =
-        new AdmissionQueue(
-            "small",
-            new AdmissionQueue.Limits(
-                settings.get(QuerySettings.SMALL_CONCURRENCY),
-                maxQueueLength,
-                settings.get(QuerySettings.SMALL_MAX_QUEUE_DELAY),
-                settings.get(QuerySettings.SMALL_QUEUE_TIMEOUT)),
-            eventLoop);
+        new AdmissionQueue(QuerySettings.SMALL_CONCURRENCY.name(), smallLimits, eventLoop);
     largeQueries =
+        new AdmissionQueue(QuerySettings.LARGE_CONCURRENCY.name(), largeLimits, eventLoop);
+    exports =
         new AdmissionQueue(
-            "large",
-            new AdmissionQueue.Limits(
-                settings.get(QuerySettings.LARGE_CONCURRENCY),
-                maxQueueLength,
-                settings.get(QuerySettings.LARGE_MAX_QUEUE_DELAY),
-                settings.get(QuerySettings.LARGE_QUEUE_TIMEOUT)),
+            QuerySettings.EXPORT_CONCURRENCY.name(),
+            largeLimits.withConcurrency(settings.get(QuerySettings.EXPORT_CONCURRENCY)),
             eventLoop);
+    memoryQueue =
+        new AdmissionQueue("memoryIntensiveConcurrency", largeLimits.withConcurrency(1), eventLoop);
     largeTabletCount = settings.get(QuerySettings.LARGE_TABLET_COUNT);
     largeRowCount = settings.get(QuerySettings.LARGE_ROW_COUNT);
     registerGauges(meterRegistry, "small", smallQueries);
     registerGauges(meterRegistry, "large", largeQueries);
+    registerGauges(meterRegistry, "export", exports);
+    registerGauges(meterRegistry, "memory", memoryQueue);
+  }
+
+  /** See {@link MemoryAdmission}. */
+  AdmissionQueue getMemoryQueue() {
+    return memoryQueue;
   }
 
   /** Returns the queue for {@code plan}, or null for a look-up, which reads at most one tablet. */
@@ -66,9 +82,10 @@ final class AdmissionController {
       return readsFewRows && !hasJoin(plan) ? null : smallQueries;
     }
 
-    return tabletCount > largeTabletCount || rowCount > largeRowCount || isExport(plan)
-        ? largeQueries
-        : smallQueries;
+    if (isExport(plan)) {
+      return exports;
+    }
+    return tabletCount > largeTabletCount || rowCount > largeRowCount ? largeQueries : smallQueries;
   }
 
   /**

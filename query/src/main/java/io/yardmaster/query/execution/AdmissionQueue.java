@@ -26,12 +26,21 @@ final class AdmissionQueue {
   /**
    * The bounds of one class of queries.
    *
+   * @param settingPrefix names the settings of the two durations in error messages
    * @param maxQueueDelay a user's new queries are refused while an earlier one has waited longer
    */
   record Limits(
-      int concurrency, int maxQueueLength, Duration maxQueueDelay, Duration queueTimeout) {}
+      int concurrency,
+      int maxQueueLength,
+      String settingPrefix,
+      Duration maxQueueDelay,
+      Duration queueTimeout) {
+    Limits withConcurrency(int newConcurrency) {
+      return new Limits(newConcurrency, maxQueueLength, settingPrefix, maxQueueDelay, queueTimeout);
+    }
+  }
 
-  private final String name;
+  private final String concurrencyName;
   private final Limits limits;
   private final EventLoop eventLoop;
   private final Map<String, Deque<Ticket>> waitingByUser = new LinkedHashMap<>();
@@ -64,8 +73,9 @@ final class AdmissionQueue {
     }
   }
 
-  AdmissionQueue(String name, Limits limits, EventLoop eventLoop) {
-    this.name = name;
+  /** {@code concurrencyName} names the number of slots in error messages. */
+  AdmissionQueue(String concurrencyName, Limits limits, EventLoop eventLoop) {
+    this.concurrencyName = concurrencyName;
     this.limits = limits;
     this.eventLoop = eventLoop;
   }
@@ -102,8 +112,8 @@ final class AdmissionQueue {
         && ticket.arrivalNanos - backlog.getFirst().arrivalNanos
             > limits.maxQueueDelay().toNanos()) {
       throw createRefusal(
-          "a query of user=%s has waited longer than query_%s_max_queue_delay=%dms"
-              .formatted(ticket.user, name, limits.maxQueueDelay().toMillis()));
+          "a query of user=%s has waited longer than %s_max_queue_delay=%dms"
+              .formatted(ticket.user, limits.settingPrefix(), limits.maxQueueDelay().toMillis()));
     }
   }
 
@@ -129,8 +139,8 @@ final class AdmissionQueue {
   private void expireTicket(Ticket ticket) {
     ticket.admission.completeExceptionally(
         createRefusal(
-            "no slot became free within query_%s_queue_timeout=%dms"
-                .formatted(name, limits.queueTimeout().toMillis())));
+            "no slot became free within %s_queue_timeout=%dms"
+                .formatted(limits.settingPrefix(), limits.queueTimeout().toMillis())));
   }
 
   /** Returns the ticket that takes over the slot, if any. */
@@ -174,7 +184,7 @@ final class AdmissionQueue {
   private YardmasterException createRefusal(String reason) {
     return new YardmasterException(
         ErrorCode.OVERLOADED,
-        "Too many %s queries: query_%s_concurrency=%d are running and %s; retry later"
-            .formatted(name, name, limits.concurrency(), reason));
+        "Too many queries: %s=%d are running and %s; retry later"
+            .formatted(concurrencyName, limits.concurrency(), reason));
   }
 }

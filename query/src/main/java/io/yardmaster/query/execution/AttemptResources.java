@@ -1,5 +1,6 @@
 package io.yardmaster.query.execution;
 
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.operator.MemoryReservation;
@@ -53,13 +54,28 @@ final class AttemptResources {
     return reservations.getLast();
   }
 
+  void checkMemoryUsage() {
+    query.memoryAdmission().checkUsage(memory.getReservedBytes());
+  }
+
   /**
    * Declares that the memory stays reserved while the client reads, or throws {@code OVERLOADED}.
    */
   void beginStreaming() {
     long byteCount = memory.getReservedBytes();
-    services.memory().beginStreaming(query.user(), byteCount);
-    streamingBytes = byteCount;
+    while (true) {
+      try {
+        services.memory().beginStreaming(query.user(), byteCount);
+        streamingBytes = byteCount;
+        return;
+      } catch (YardmasterException refusal) {
+        if (!query.memoryAdmission().holdsSlot()) {
+          throw refusal;
+        }
+        // The client of the slot's previous holder may still be reading.
+        query.memoryAdmission().awaitRetry(refusal);
+      }
+    }
   }
 
   void releaseMemory() {

@@ -129,10 +129,17 @@ final class QueryAttempt implements AutoCloseable {
         };
     PlanNodeOperator monitored =
         new PlanNodeOperator(
-            operator, inputs, reservation, control::checkRunning, services.clock()::nanoTime);
+            operator, inputs, reservation, this::checkCanContinue, services.clock()::nanoTime);
     operators.add(monitored);
     profile.addOperator(node, monitored);
     return monitored;
+  }
+
+  private void checkCanContinue() {
+    control.checkRunning();
+    if (canRestart) {
+      resources.checkMemoryUsage();
+    }
   }
 
   private void checkGatheredBytes(PhysicalPlan.Gather gather, long byteCount) {

@@ -12,4 +12,5 @@ record QueryContext(
     String user,
     DispatchContext dispatch,
     QueryControl control,
+    MemoryAdmission memoryAdmission,
     @Nullable ResultCache resultCache) {}

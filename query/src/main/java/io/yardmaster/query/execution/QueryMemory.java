@@ -17,13 +17,18 @@ import io.yardmaster.engine.operator.MemoryPool;
 final class QueryMemory {
   private static final String SHARED_LIMIT_NAME = "the coordinator's totalQueryMemoryBytes";
 
+  /** Smaller queries do not contend for the lock of the shared pool at each batch. */
+  private static final long MIN_INTENSIVE_BYTES = 1 << 20;
+
   private final MemoryPool sharedPool;
+  private final long totalBytes;
   private final long maxQueryBytes;
   private final long maxStreamingBytes;
   private final ListMultimap<String, Long> resultSizesByUser = ArrayListMultimap.create();
   private long streamingBytes;
 
   QueryMemory(long totalBytes) {
+    this.totalBytes = totalBytes;
     sharedPool = new MemoryPool(SHARED_LIMIT_NAME, totalBytes);
     // The remainder keeps dashboards running beside one query that takes all it can.
     maxQueryBytes = totalBytes / 3 * 2;
@@ -41,6 +46,11 @@ final class QueryMemory {
 
   long getReservedBytes() {
     return sharedPool.getReservedBytes();
+  }
+
+  /** Operators double their buffers, so the threshold leaves room for several to do so at once. */
+  boolean isMemoryIntensive(long queryBytes) {
+    return queryBytes > MIN_INTENSIVE_BYTES && queryBytes > (totalBytes - getReservedBytes()) / 4;
   }
 
   /** Throws {@code OVERLOADED} unless another result like the largest of {@code user} would fit. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * One query, from admission to its last batch.
  *
  * <p>Until it has returned a row, a query can start again from nothing, at the same image: with
- * another plan if an input was larger than assumed, or without the nodes that failed it. After the
- * first row a restart could repeat rows, so the query fails instead.
+ * another plan if an input was larger than assumed, without the nodes that failed it, or once
+ * memory is free. After the first row a restart could repeat rows, so the query fails instead.
  */
 final class RunningQuery implements QueryResult {
   private static final int MAX_NODE_FAILURE_RESTARTS = 4;
@@ -37,15 +37,24 @@ final class RunningQuery implements QueryResult {
   private static final ImmutableList<Duration> REFUSAL_BACKOFFS =
       ImmutableList.of(Duration.ofMillis(50), Duration.ofMillis(450));
 
+  /**
+   * After its first rows, an export fills the buffers of its nodes and its socket, however slow its
+   * client is. That is most of the work of a start, so its slot covers it
+   * (journal/query-shapes.md).
+   */
+  private static final Duration EXPORT_READ_AHEAD_TIME = Duration.ofMillis(250);
+
   private final ExecutionServices services;
   private final LogicalPlan plan;
   private final QueryOptions options;
   private final QueryControl control;
 
+  private final MemoryAdmission memoryAdmission;
   private final SizeFeedback feedback = new SizeFeedback();
   private DispatchContext dispatchContext;
   private AdmissionQueue.@Nullable Ticket ticket;
   private @Nullable QueryAttempt attempt;
+  private boolean isExport;
   private int nodeFailureCount;
   private int refusalCount;
 
@@ -55,6 +64,7 @@ final class RunningQuery implements QueryResult {
     this.plan = plan;
     this.options = options;
     this.control = new QueryControl(services.clock(), options.timeout());
+    this.memoryAdmission = new MemoryAdmission(services, options.user(), control);
     this.dispatchContext =
         new DispatchContext(image, control.getDeadlineNanos(), new ReplicaFailures());
   }
@@ -85,9 +95,12 @@ final class RunningQuery implements QueryResult {
     if (attempt != null) {
       attempt.close();
     }
+    releaseSlot();
   }
 
-  /** The slot is held only until the first batch, so that slow readers cannot occupy all slots. */
+  /**
+   * No slot is held for as long as the client reads, so that slow readers cannot occupy all slots.
+   */
   private @Nullable Batch readFirstBatch() {
     try {
       while (true) {
@@ -98,6 +111,16 @@ final class RunningQuery implements QueryResult {
         } catch (LargeInputException e) {
           current.close();
           feedback.markLarge(e.getOperator());
+        } catch (MemoryAdmission.SlotUnavailableException _) {
+          current.close();
+          releaseSlot(); // The memory slot replaces it.
+          memoryAdmission.awaitSlot();
+        } catch (EngineException e) {
+          current.close();
+          if (!QueryMemory.isCausedByOtherQueries(e)) {
+            throw e;
+          }
+          memoryAdmission.awaitRetry(e);
         } catch (YardmasterException e) {
           current.close();
           prepareRestart(e);
@@ -105,21 +128,32 @@ final class RunningQuery implements QueryResult {
         services.restartCounter().increment();
       }
     } finally {
-      if (ticket != null) {
-        ticket.release();
+      memoryAdmission.releaseSlot();
+      if (isExport && ticket != null) {
+        services.clock().schedule(EXPORT_READ_AHEAD_TIME, ticket::release);
+      } else {
+        releaseSlot();
       }
+    }
+  }
+
+  private void releaseSlot() {
+    if (ticket != null) {
+      ticket.release();
+      ticket = null;
     }
   }
 
   private QueryAttempt startAttempt() {
     PhysicalPlan physicalPlan =
         services.createPhysicalPlan(plan, dispatchContext.image(), feedback);
-    AdmissionQueue queue = ticket == null ? services.admission().selectQueue(physicalPlan) : null;
+    isExport = AdmissionController.isExport(physicalPlan);
+    AdmissionQueue queue = attempt == null ? services.admission().selectQueue(physicalPlan) : null;
     if (queue != null) {
       ticket = queue.requestTicket(options.user());
       control.awaitResult(ticket.getAdmission());
     }
-    if (AdmissionController.isExport(physicalPlan)) {
+    if (isExport) {
       services.memory().checkCanStream(options.user()); // Before any node works for it (S12).
     }
     ResultCache cache = options.resultCacheEnabled() ? services.resultCache() : null;
@@ -127,7 +161,7 @@ final class RunningQuery implements QueryResult {
         new QueryAttempt(
             services,
             physicalPlan,
-            new QueryContext(options.user(), dispatchContext, control, cache));
+            new QueryContext(options.user(), dispatchContext, control, memoryAdmission, cache));
     return attempt;
   }
 

@@ -47,10 +47,10 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void countsAnExportAsLargeAtFewerRowsThanAnAggregate() {
+  void separatesAnExportFromAnAggregateOfTheSameRows() {
     LogicalPlan export = scanTable(twoBuckets);
 
-    assertThat(findQueryClass(export, 200_000)).contains("large");
+    assertThat(findQueryClass(export, 200_000)).contains("export");
     assertThat(findQueryClass(sumWeights(export, HUB), 200_000)).contains("small");
     assertThat(findQueryClass(sumWeights(export, HUB), 6_000_000)).contains("large");
   }

@@ -14,8 +14,9 @@ class AdmissionQueueTest {
   private final ManualEventLoop eventLoop = new ManualEventLoop();
   private final AdmissionQueue queue =
       new AdmissionQueue(
-          "large",
-          new AdmissionQueue.Limits(2, 3, Duration.ofMillis(100), Duration.ofSeconds(1)),
+          "query_large_concurrency",
+          new AdmissionQueue.Limits(
+              2, 3, "query_large", Duration.ofMillis(100), Duration.ofSeconds(1)),
           eventLoop);
   private final AdmissionQueue.Ticket firstRunning = queue.requestTicket("analyst");
   private final AdmissionQueue.Ticket secondRunning = queue.requestTicket("analyst");

@@ -346,6 +346,22 @@ class DistributedQueryExecutorTest {
     assertThat(limited.awaitRows(largeQuery)).hasSize(1);
   }
 
+  @Test
+  void startsAnExportOnlyAfterThePreviousOneHasReadAheadOrClosed() {
+    warehouse.setRowCountStatistics(200_000);
+    QueryResult unread = fixture.openResult(scanTable(events));
+    assertThat(unread.nextBatch()).isNotNull();
+
+    CompletableFuture<List<String>> second =
+        fixture.startReader(fixture.openResult(scanTable(events)));
+
+    assertThat(second).isNotDone();
+    assertThat(fixture.awaitRows(second)).hasSize(1_000);
+    assertThat(fixture.startReader(fixture.openResult(scanTable(events)))).isCompleted();
+    unread.close();
+    fixture.assertNothingLeaked();
+  }
+
   private void assertCorrectResult(ExecutorFixture target, LogicalPlan plan) {
     assertThat(target.runQuery(plan))
         .isNotEmpty()

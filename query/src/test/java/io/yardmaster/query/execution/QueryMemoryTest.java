@@ -17,11 +17,15 @@ import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryMemoryTest {
@@ -66,13 +70,63 @@ class QueryMemoryTest {
         .doesNotMatch(QueryMemory::isCausedByOtherQueries);
   }
 
+  @Test
+  void serializesJoinsThatDoNotFitTogetherAndAnswersASmallQueryMeanwhile() {
+    warehouse.loadRandomRows(events, 50, new Random(1));
+    // The join holds its right input while it waits for the slow nodes to return the left.
+    LogicalPlan plan =
+        new LogicalPlan.Aggregate(
+            joinAllRows(sumWeights(scanTable(events)), createProduct()), List.of(0), List.of(), 1);
+    List<String> expectedRows = fixture.runQuery(plan);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    List<CompletableFuture<List<String>>> joins =
+        Stream.generate(() -> fixture.startReader(openResult(plan, "analyst"))).limit(8).toList();
+
+    assertThat(fixture.runQuery(sumWeights(scanTable(events), HUB))).isNotEmpty();
+    assertThat(joins).anyMatch(rows -> !rows.isDone());
+    assertThat(joins).map(fixture::awaitRows).containsOnly(expectedRows);
+    assertThat(fixture.getCount("yardmaster.query.restarts")).isEqualTo(7);
+    fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void waitsForAClientToReadTheSortedRowsThatHoldTheMemory() {
+    warehouse.loadRandomRows(events, 50, new Random(1));
+    QueryResult unread = openResult(sortProduct(), "analyst");
+    assertThat(unread.nextBatch()).isNotNull();
+
+    assertThatThrownBy(() -> fixture.runQuery(sortProduct()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    CompletableFuture<List<String>> waiting =
+        fixture.startReader(openResult(sortProduct(), "analyst"));
+    unread.close();
+
+    assertThat(fixture.awaitRows(waiting)).hasSize(50 * 50 * 50);
+    fixture.assertNothingLeaked();
+  }
+
+  /** With 50 events, its rows take about a third of the query memory. */
+  private LogicalPlan createProduct() {
+    return joinAllRows(joinAllRows(scanTable(events), scanTable(events)), scanTable(events));
+  }
+
+  private LogicalPlan sortProduct() {
+    return new LogicalPlan.Sort(
+        createProduct(), List.of(PlanNode.Sort.Key.getDefaultInstance()), 0, OptionalLong.empty());
+  }
+
+  private static LogicalPlan joinAllRows(LogicalPlan left, LogicalPlan right) {
+    return new LogicalPlan.Join(PlanNode.Join.Kind.INNER, left, right, List.of(), null, 1);
+  }
+
+  private QueryResult openResult(LogicalPlan plan, String user) {
+    return fixture.executor.execute(
+        plan, warehouse.getImage(), new QueryOptions(user, Duration.ofMinutes(1), false));
+  }
+
   private void startLargeResult(String user) {
-    LogicalPlan product =
-        new LogicalPlan.Join(
-            PlanNode.Join.Kind.INNER, scanTable(events), scanTable(events), List.of(), null, 1);
-    QueryResult result =
-        fixture.executor.execute(
-            product, warehouse.getImage(), new QueryOptions(user, Duration.ofMinutes(1), false));
+    QueryResult result = openResult(joinAllRows(scanTable(events), scanTable(events)), user);
     unreadResults.add(result);
     assertThat(result.nextBatch()).isNotNull();
   }
