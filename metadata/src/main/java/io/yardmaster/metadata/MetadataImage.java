@@ -118,6 +118,31 @@ public record MetadataImage(
         && partition.layout().getTablet(bucket).findReplica(replica.getReplicaId()).isPresent();
   }
 
+  /**
+   * Returns this image with the nodes of {@code newer}, and with its layouts of those {@code
+   * partitionIds} that it still has. Versions stay, and a new replica that lacks one refuses a scan
+   * (Q2).
+   */
+  public MetadataImage withPlacementOf(MetadataImage newer, Collection<Long> partitionIds) {
+    PSortedMap<Long, Partition> refreshed = partitions;
+    for (long partitionId : partitionIds) {
+      Partition current = newer.partitions.get(partitionId);
+      if (current != null) {
+        refreshed =
+            refreshed.plus(partitionId, getPartition(partitionId).withLayout(current.layout()));
+      }
+    }
+    return new MetadataImage(
+        journalIndex,
+        cluster,
+        nodes.plusAll(newer.nodes),
+        catalog,
+        accounts,
+        refreshed,
+        unfinishedTransactions,
+        idBlocks);
+  }
+
   /** Starts a request to a node, stamped with the cluster id and this image's epoch (O1). */
   public Request.Builder newRequest(long nodeId) {
     return Request.newBuilder()

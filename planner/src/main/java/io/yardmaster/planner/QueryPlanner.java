@@ -15,7 +15,6 @@ import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.planner.optimizer.Optimizer;
 import io.yardmaster.planner.plan.QueryPlan;
-import io.yardmaster.protocol.Status;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
@@ -133,11 +132,7 @@ public final class QueryPlanner {
     try {
       return action.get();
     } catch (EngineException e) {
-      boolean isEvaluationError = e.getStatus() == Status.EVALUATION_ERROR;
-      throw new YardmasterException(
-          isEvaluationError ? ErrorCode.EVALUATION_ERROR : ErrorCode.INVALID_ARGUMENT,
-          e.getMessage(),
-          e);
+      throw EngineErrors.translateFailure(e);
     } catch (StackOverflowError _) {
       // Each text is within its limits, but the depths of nested views add up.
       throw new YardmasterException(

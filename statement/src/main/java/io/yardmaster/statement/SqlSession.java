@@ -1,9 +1,9 @@
 package io.yardmaster.statement;
 
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.planner.EngineErrors;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.security.StatementRedactor;
@@ -83,7 +83,7 @@ public final class SqlSession implements AutoCloseable {
     } catch (RuntimeException e) {
       YardmasterException error =
           e instanceof EngineException failure
-              ? new YardmasterException(ErrorCode.EVALUATION_ERROR, failure.getMessage(), failure)
+              ? EngineErrors.translateFailure(failure)
               : YardmasterException.from(e);
       recorder.recordStatement(context, 0, error.getCode());
       throw StatementRedactor.redactError(error, request.text().sql());

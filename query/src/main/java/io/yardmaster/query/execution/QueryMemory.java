@@ -6,6 +6,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.protocol.Status;
 
 /**
  * The memory that the queries of one coordinator share. Thread-safe.
@@ -36,8 +37,9 @@ final class QueryMemory {
   }
 
   /** Returns whether the failed query was within its own limit, so that a retry may succeed. */
-  static boolean isCausedByOtherQueries(EngineException memoryFailure) {
-    return memoryFailure.getMessage().contains(SHARED_LIMIT_NAME);
+  static boolean isCausedByOtherQueries(EngineException failure) {
+    return failure.getStatus() == Status.MEMORY_LIMIT
+        && failure.getMessage().contains(SHARED_LIMIT_NAME);
   }
 
   MemoryPool createQueryPool() {

@@ -8,7 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
+import io.yardmaster.planner.EngineErrors;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
@@ -16,11 +16,8 @@ import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
-import io.yardmaster.query.pruning.PartitionScan;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,9 +170,14 @@ final class RunningQuery implements QueryResult {
     if (failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE
         && refusalCount < REFUSAL_BACKOFFS.size()) {
       control.sleep(REFUSAL_BACKOFFS.get(refusalCount++));
+      MetadataImage pinned = dispatchContext.image();
+      List<Long> partitionIds =
+          services.createPhysicalPlan(plan, pinned, feedback).listPartitionScans().stream()
+              .map(scan -> scan.partition().id())
+              .toList();
       dispatchContext =
           new DispatchContext(
-              refreshLayouts(dispatchContext.image(), services.newestImage().get()),
+              pinned.withPlacementOf(services.newestImage().get(), partitionIds),
               control.getDeadlineNanos(),
               new ReplicaFailures());
     } else if (failure.getCode() != ErrorCode.UNAVAILABLE
@@ -184,41 +186,9 @@ final class RunningQuery implements QueryResult {
     }
   }
 
-  /**
-   * Returns {@code pinned} with the newest placement of the scanned partitions, whose replicas may
-   * have moved. Versions stay, and a new replica that lacks one refuses the scan (Q2).
-   */
-  private MetadataImage refreshLayouts(MetadataImage pinned, MetadataImage newest) {
-    Map<Long, Partition> refreshed = new HashMap<>();
-    for (PartitionScan scan :
-        services.createPhysicalPlan(plan, pinned, feedback).listPartitionScans()) {
-      Partition current = newest.partitions().get(scan.partition().id());
-      if (current != null) {
-        refreshed.put(current.id(), scan.partition().withLayout(current.layout()));
-      }
-    }
-    return new MetadataImage(
-        pinned.journalIndex(),
-        pinned.cluster(),
-        pinned.nodes().plusAll(newest.nodes()),
-        pinned.catalog(),
-        pinned.accounts(),
-        pinned.partitions().plusAll(refreshed),
-        pinned.unfinishedTransactions(),
-        pinned.idBlocks());
-  }
-
   private static YardmasterException translateFailure(EngineException failure) {
-    ErrorCode code =
-        switch (failure.getStatus()) {
-          case EVALUATION_ERROR -> ErrorCode.EVALUATION_ERROR;
-          case MEMORY_LIMIT ->
-              QueryMemory.isCausedByOtherQueries(failure)
-                  ? ErrorCode.OVERLOADED
-                  : ErrorCode.MEMORY_LIMIT;
-          case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
-          default -> ErrorCode.INTERNAL_ERROR;
-        };
-    return new YardmasterException(code, failure.getMessage(), failure);
+    return QueryMemory.isCausedByOtherQueries(failure)
+        ? new YardmasterException(ErrorCode.OVERLOADED, failure.getMessage(), failure)
+        : EngineErrors.translateFailure(failure);
   }
 }
