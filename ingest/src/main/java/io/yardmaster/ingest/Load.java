@@ -19,6 +19,7 @@ import io.yardmaster.metadata.proto.LoadLabel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,11 @@ public final class Load implements AutoCloseable {
     this.endListener = endListener;
     startNanos = context.loop().nanoTime();
     buffer = new RowBuffer(converter.getSchema());
+  }
+
+  /** Returns the value of CURRENT_TIMESTAMP in this load. */
+  public Instant getStartTime() {
+    return converter.getStartTime();
   }
 
   /**

@@ -65,6 +65,9 @@ final class FakeMaster implements MasterClient, MetadataView {
   boolean publishes = true;
   boolean hidesLabels;
 
+  /** Commits into this partition are aborted, although the image still has it. */
+  long droppedPartitionId;
+
   private final VirtualLoop loop;
   private final List<FakeNode> nodes;
   private final FakeThrottle throttle;
@@ -180,9 +183,15 @@ final class FakeMaster implements MasterClient, MetadataView {
             .filter(Objects::nonNull)
             .toList();
     TransactionStatus.Builder status = TransactionStatus.newBuilder().setTxnId(commit.getTxnId());
-    nodes.forEach(node -> node.finishTransaction(commit.getTxnId(), takenLabels.isEmpty()));
-    if (!takenLabels.isEmpty()) {
-      status.setState(TransactionState.ABORTED).setAbortCause(AbortCause.LABEL_TAKEN);
+    boolean isDropped =
+        commit.getPartitionsList().stream()
+            .anyMatch(write -> write.getPartitionId() == droppedPartitionId);
+    boolean isAccepted = !isDropped && takenLabels.isEmpty();
+    nodes.forEach(node -> node.finishTransaction(commit.getTxnId(), isAccepted));
+    if (!isAccepted) {
+      status
+          .setState(TransactionState.ABORTED)
+          .setAbortCause(isDropped ? AbortCause.TARGET_DROPPED : AbortCause.LABEL_TAKEN);
       return Outcome.newBuilder().setTransaction(status).addAllTakenLabels(takenLabels).build();
     }
     acceptedCommits.add(commit);

@@ -238,6 +238,19 @@ class LoadServiceTest {
   }
 
   @Test
+  void partitionDroppedJustBeforeCommitFailsOnlyItsOwnLoads() {
+    master.droppedPartitionId = table.getPartition("p1").id();
+
+    cluster.submitLoad(0, table, "ahead", 1, 0);
+    CompletableFuture<LoadResult> affected = cluster.submitLoad(0, table, "affected", 2, 0, 1);
+    CompletableFuture<LoadResult> unaffected = cluster.submitLoad(0, table, "unaffected", 3, 0);
+    loop.advanceMillis(30);
+
+    assertThat(affected.exceptionNow()).hasMessageContaining("was aborted");
+    assertThat(unaffected).isCompleted();
+  }
+
+  @Test
   void recognizesOwnAttemptWhenReplyToForwardIsLost() {
     cluster.losesPeerReplies = true;
 

@@ -82,6 +82,22 @@ class VersionGateTest {
     assertThat(otherPartition).isCompleted();
   }
 
+  @Test
+  void admitsLoadsAtOnceAfterCompactionHasCaughtUp() {
+    cluster.nodes.forEach(node -> node.maxRowsetCount = 20);
+    for (int writer = 0; writer < 21; writer++) {
+      submitLoad(0, /* twoPhase= */ true, 0);
+    }
+    cluster.loop.advanceMillis(10_000);
+
+    for (int index = 0; index < 2; index++) {
+      CompletableFuture<LoadResult> result = submitLoad(0, /* twoPhase= */ true, 0);
+      cluster.loop.advanceMillis(100);
+
+      assertThat(result).isCompleted();
+    }
+  }
+
   private void sendFiftyLoadsPerSecond(boolean twoPhase, int seconds) {
     for (int index = 0; index < 50 * seconds; index++) {
       submitLoad(index % 3, twoPhase, 0)

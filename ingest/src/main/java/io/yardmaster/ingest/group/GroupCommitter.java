@@ -189,7 +189,8 @@ public final class GroupCommitter implements LoadCommitter {
     }
     return remaining.size() < group.getLoads().size()
         ? remaining
-        : retryOrFailLoads(remaining, decision.isRetryable(), decision.createFailure());
+        : retryOrFailLoads(
+            remaining, decision.isRetryable() || !group.isUniform(), decision.createFailure());
   }
 
   private List<QueuedLoad> applyFailure(

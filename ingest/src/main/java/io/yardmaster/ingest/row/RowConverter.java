@@ -67,6 +67,10 @@ public final class RowConverter {
         .toList();
   }
 
+  public Instant getStartTime() {
+    return startTime;
+  }
+
   public WriteSchema getSchema() {
     return schema;
   }

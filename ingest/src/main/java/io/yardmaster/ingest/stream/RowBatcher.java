@@ -12,7 +12,6 @@ import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ final class RowBatcher implements RowConsumer {
   private final RowReport report;
   private final List<DataType> fieldTypes;
   private final int maxBatchRowCount;
-  private final Instant startTime = Instant.now();
+
   private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
   private BatchBuilder batch;
@@ -126,7 +125,8 @@ final class RowBatcher implements RowConsumer {
         .findColumnOfField(field)
         .flatMap(
             column ->
-                Optional.ofNullable(RowConverter.getDefault(column, startTime, options.timeZone()))
+                Optional.ofNullable(
+                        RowConverter.getDefault(column, load.getStartTime(), options.timeZone()))
                     .map(value -> TextCodec.format(value, column.getColumn().getType())))
         .map(Text::of);
   }

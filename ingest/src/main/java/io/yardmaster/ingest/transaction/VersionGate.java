@@ -56,6 +56,14 @@ public final class VersionGate implements RowsetObserver {
       nextStartNanos = nowNanos;
     }
 
+    /** The last write reserved its interval by a count that its own replies have now replaced. */
+    void finishWrite(boolean twoPhase, long nowNanos) {
+      if (--pendingWriteCount == 0) {
+        nextStartNanos =
+            nowNanos + Math.min(nextStartNanos - nowNanos, computeIntervalNanos(twoPhase));
+      }
+    }
+
     /**
      * The soft limit does not apply to two-phase loads: a job commits none of its hundreds until
      * all are pre-committed, and until then the replicas cannot compact them.
@@ -118,7 +126,9 @@ public final class VersionGate implements RowsetObserver {
       loop.schedule(Duration.ofNanos(delayNanos), () -> turn.complete(null));
     }
     return turn.thenCompose(_ -> write.get())
-        .whenComplete((_, _) -> partitions.forEach(partition -> partition.pendingWriteCount--));
+        .whenComplete(
+            (_, _) ->
+                partitions.forEach(partition -> partition.finishWrite(twoPhase, loop.nanoTime())));
   }
 
   @Override
