@@ -62,8 +62,8 @@ public final class CompactionThrottle {
     // Large tables publish once per interval, so a shorter sample is mostly noise.
     double sampleWeight = seconds / Math.max(seconds, 2 * intervalSeconds);
     rateError += sampleWeight * (rowsetCount / seconds / targetRate - 1 - rateError);
-    // A large excess is no noise, and every second of it takes many to drain.
-    double gain = rateError > LARGE_ERROR ? 2 * GAIN : GAIN;
+    // Each second of a large excess takes many to drain, and unused capacity is only latency.
+    double gain = rateError > LARGE_ERROR || rateError < 0 ? 2 * GAIN : GAIN;
     double change =
         gain
             * Math.min(seconds, 1)

@@ -39,6 +39,17 @@ class CompactionThrottleTest {
   }
 
   @Test
+  void restoresIntervalWithinTenSecondsAfterOverload() {
+    runSeconds(60, 200, _ -> 64, this::hasBacklog);
+    double normalInterval = throttle.getStatus().getIntervalSeconds();
+    runSeconds(60, 280, _ -> 64, this::hasBacklog);
+
+    runSeconds(10, 200, _ -> 64, this::hasBacklog);
+
+    assertThat(throttle.getStatus().getIntervalSeconds()).isLessThan(1.03 * normalInterval);
+  }
+
+  @Test
   void ignoresUnmergedReplicasOfNodesThatKeepUp() {
     runSeconds(60, 20, _ -> 64, _ -> true);
 
