@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import io.yardmaster.cli.Main;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
@@ -13,28 +14,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchmarkCommandTest {
+  @TempDir Path directory;
+
   @Test
-  void checksEveryAnswerOfRunAgainstGivenAddresses(@TempDir Path directory) throws IOException {
-    Path outputFile = directory.resolve("runs.jsonl");
-    try (TestCluster cluster =
-        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
-      int exitCode =
-          Main.createCommandLine()
-              .execute(
-                  "benchmark",
-                  "--profile=ci",
-                  "--scenario=external-faults",
-                  "--tablets=300",
-                  "--seconds=3",
-                  "--warm-up-seconds=0",
-                  "--mysql=" + cluster.getClient(0).mysqlAddress(),
-                  "--http=" + cluster.getClient(0).httpAddress(),
-                  "--output=" + outputFile);
+  void everyLoadOfEachShapeBecomesVisibleOnce() throws IOException {
+    List<String> scenarios =
+        List.of("connection-per-load", "two-phase", "insert", "backfill", "ddl");
 
-      assertThat(exitCode).isZero();
-    }
+    List<JsonNode> reports =
+        runBenchmark(
+            "--tablets=200",
+            "--tables=3",
+            "--extra-columns=2",
+            "--restricted-user",
+            "--scenario=" + String.join(",", scenarios),
+            "--seconds=1");
 
-    JsonNode report = new ObjectMapper().readTree(outputFile.toFile());
+    assertThat(reports)
+        .hasSameSizeAs(scenarios)
+        .allMatch(report -> report.at("/loads/count").asInt() > 0)
+        .allMatch(report -> report.at("/loads/failed").asInt(-1) == 0);
+  }
+
+  @Test
+  void checksEveryAnswerOfRunAgainstGivenAddresses() throws IOException {
+    JsonNode report =
+        runBenchmark("--scenario=external-faults", "--tablets=300", "--seconds=3").getFirst();
+
     assertThat(report.at("/loads/count").asInt()).isPositive();
     assertThat(report.at("/loads/failed").asInt(-1)).isZero();
     assertThat(report.at("/queries/failed").asInt(-1)).isZero();
@@ -46,5 +52,27 @@ class BenchmarkCommandTest {
     }
     assertThat(report.path("answers_verified").asInt())
         .isGreaterThan(report.at("/queries/count").asInt());
+  }
+
+  private List<JsonNode> runBenchmark(String... options) throws IOException {
+    Path outputFile = directory.resolve("runs.jsonl");
+    try (TestCluster cluster =
+        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
+      String[] command = {
+        "benchmark",
+        "--profile=ci",
+        "--warm-up-seconds=0",
+        "--mysql=" + cluster.getClient(0).mysqlAddress(),
+        "--http=" + cluster.getClient(0).httpAddress(),
+        "--output=" + outputFile
+      };
+      assertThat(
+              Main.createCommandLine().execute(ObjectArrays.concat(command, options, String.class)))
+          .isZero();
+    }
+    return new ObjectMapper()
+        .readerFor(JsonNode.class)
+        .<JsonNode>readValues(outputFile.toFile())
+        .readAll();
   }
 }
