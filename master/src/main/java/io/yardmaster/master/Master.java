@@ -1,5 +1,7 @@
 package io.yardmaster.master;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.MessageLite;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -199,8 +201,12 @@ public final class Master implements LeadershipListener {
         });
     try {
       handler.handleRequest(master, request, reply);
-    } catch (RuntimeException e) {
-      reply.completeExceptionally(e);
+    } catch (YardmasterException refusal) {
+      reply.completeExceptionally(refusal);
+    } catch (RuntimeException defect) {
+      reply.completeExceptionally(defect);
+      requireNonNull(term).restart();
+      throw defect;
     }
   }
 

@@ -158,10 +158,11 @@ public final class ReplicaPlacer {
             .toList();
     List<StorageNode> candidates =
         listCandidates(true).stream().filter(node -> !tablet.hasReplicaOn(node.getId())).toList();
+    List<StorageNode> belowWatermark =
+        candidates.stream().filter(node -> !isAboveWatermark(node.getId())).toList();
     return new NodeRanking(
-            candidates,
-            node ->
-                isAboveWatermark(node.getId()) ? Integer.MAX_VALUE : getReplicaCount(node.getId()),
+            belowWatermark.isEmpty() ? candidates : belowWatermark,
+            node -> getReplicaCount(node.getId()),
             random)
         .chooseNode(staying, 1);
   }
@@ -195,7 +196,7 @@ public final class ReplicaPlacer {
         : belowWatermark;
   }
 
-  private boolean isAboveWatermark(long nodeId) {
+  public boolean isAboveWatermark(long nodeId) {
     return isFullerThan(nodeId, highWatermarkPercent);
   }
 

@@ -49,8 +49,16 @@ record RepairPlanner(
   interface NodeView {
     boolean isAlive(long nodeId);
 
+    /** Returns whether the node has refused an order of this repair. */
+    boolean hasRefused(long nodeId);
+
     /** Returns whether this tablet's replica should leave the node. */
     boolean isLeaving(long nodeId);
+
+    /**
+     * Returns whether the node's disk is above the watermark, and another could take the replica.
+     */
+    boolean hasEmptierAlternative(long nodeId, Tablet tablet);
 
     Optional<StorageNode> chooseNode(Tablet tablet);
   }
@@ -58,12 +66,13 @@ record RepairPlanner(
   RepairStep planStep() {
     return findStep(this::findDivergence)
         .or(() -> findStep(this::findQuarantine))
-        .or(() -> findStep(this::findCreation))
-        .or(() -> findStep(this::findMissedPublish))
-        .or(() -> findStep(this::findClone))
+        .or(() -> findOrder(this::findCreation))
+        .or(() -> findOrder(this::findMissedPublish))
+        .or(() -> findStep(this::findFullDestination))
+        .or(() -> findOrder(this::findClone))
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
-        .or(() -> findStep(this::findSilentNode))
+        .or(() -> findStep(this::findFailingNode))
         .or(this::findMembershipChange)
         .orElseGet(Finish::new);
   }
@@ -75,12 +84,12 @@ record RepairPlanner(
     return findStep(this::findDivergence)
         .or(
             () ->
-                findStep(
+                findOrder(
                     replica ->
                         replica.isVoting() && replica.id() != excludedReplicaId
                             ? findMissedPublish(replica).or(() -> findClone(replica))
                             : Optional.empty()))
-        .or(() -> findStep(this::findSilentNode))
+        .or(() -> findStep(this::findFailingNode))
         .orElseGet(Finish::new);
   }
 
@@ -113,6 +122,12 @@ record RepairPlanner(
         .findFirst();
   }
 
+  /** Skips the nodes that refuse orders, which must not keep the other replicas from repair. */
+  private Optional<RepairStep> findOrder(Function<Replica, Optional<RepairStep>> rule) {
+    return findStep(
+        replica -> nodes.hasRefused(replica.nodeId()) ? Optional.empty() : rule.apply(replica));
+  }
+
   private Optional<RepairStep> findDivergence(Replica replica) {
     return observation
         .findInfo(replica)
@@ -125,6 +140,18 @@ record RepairPlanner(
         .findInfo(replica)
         .filter(ReplicaInfo::getCorrupt)
         .map(_ -> new Quarantine(replica));
+  }
+
+  /** Its clone could be refused for ever, and a tablet has only one new replica at a time (S9). */
+  private Optional<RepairStep> findFullDestination(Replica replica) {
+    boolean awaitsFirstClone =
+        !replica.isVoting()
+            && isBehind(replica)
+            && hasSource()
+            && observation.getContiguousVersion(replica) == Partition.INITIAL_VERSION;
+    return awaitsFirstClone && nodes.hasEmptierAlternative(replica.nodeId(), tablet)
+        ? Optional.of(new Remove(replica))
+        : Optional.empty();
   }
 
   private Optional<RepairStep> findCreation(Replica replica) {
@@ -196,10 +223,12 @@ record RepairPlanner(
         .map(source -> new Clone(replica, source, observation.getContiguousVersion(source)));
   }
 
-  private Optional<RepairStep> findSilentNode(Replica replica) {
+  private Optional<RepairStep> findFailingNode(Replica replica) {
     boolean isSilent =
         nodes.isAlive(replica.nodeId()) && !observation.answers().containsKey(replica.nodeId());
-    return isSilent ? Optional.of(new RetryLater()) : Optional.empty();
+    return isSilent || nodes.hasRefused(replica.nodeId())
+        ? Optional.of(new RetryLater())
+        : Optional.empty();
   }
 
   private Optional<RepairStep> findMembershipChange() {

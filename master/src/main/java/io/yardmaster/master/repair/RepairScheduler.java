@@ -202,7 +202,8 @@ public final class RepairScheduler {
           while (runningRepairs.size() < limit && !queue.isEmpty()) {
             TabletKey key = queue.removeFirst();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
-              startRepair(key, interruptedMoves.remove(key));
+              Move move = interruptedMoves.remove(key);
+              startRepair(key, pinnedPartitionIds.contains(key.partitionId()) ? null : move);
             }
           }
         });

@@ -10,7 +10,7 @@ sealed interface RepairStep {
   /** Nothing can be improved now. */
   record Finish() implements RepairStep {}
 
-  /** A node that should have answered has not. */
+  /** A live node has not answered, or has refused an order. */
   record RetryLater() implements RepairStep {}
 
   /**

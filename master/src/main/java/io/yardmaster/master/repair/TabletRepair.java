@@ -2,6 +2,7 @@ package io.yardmaster.master.repair;
 
 import com.google.common.collect.Comparators;
 import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.RepairStep.Add;
 import io.yardmaster.master.repair.RepairStep.Clone;
 import io.yardmaster.master.repair.RepairStep.Create;
@@ -32,6 +33,7 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,8 +46,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs one tablet in a loop: observe its replicas, plan one step, execute it. Nothing is carried
- * from one step to the next, so a new master continues wherever this one stopped.
+ * Repairs one tablet in a loop: observe its replicas, plan one step, execute it. No step depends on
+ * an earlier one, so a new master continues wherever this one stopped.
  */
 final class TabletRepair implements RepairPlanner.NodeView {
   private static final Logger logger = LoggerFactory.getLogger(TabletRepair.class);
@@ -77,6 +79,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final int cloneTimeoutCount;
   private final Function<RepairPlanner, RepairStep> strategy;
   private final Consumer<Result> callback;
+  private final Set<Long> refusingNodeIds = new HashSet<>();
   private long cloneDestinationId;
   private long targetVersion;
   private int stepCount;
@@ -148,8 +151,23 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
+  public boolean hasRefused(long nodeId) {
+    return refusingNodeIds.contains(nodeId);
+  }
+
+  @Override
   public boolean isLeaving(long nodeId) {
     return context.nodes().isLeaving(nodeId) || (move != null && move.sourceNodeId() == nodeId);
+  }
+
+  @Override
+  public boolean hasEmptierAlternative(long nodeId, Tablet tablet) {
+    ReplicaPlacer placer = context.placer();
+    return placer.isAboveWatermark(nodeId)
+        && placer
+            .chooseNode(tablet, this::isLeaving)
+            .filter(node -> !placer.isAboveWatermark(node.getId()))
+            .isPresent();
   }
 
   @Override
@@ -157,7 +175,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
     return move == null
         ? context.placer().chooseNode(tablet, this::isLeaving)
         : Optional.of(move.destination())
-            .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()));
+            .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
+            .filter(node -> !hasEmptierAlternative(node.getId(), tablet));
   }
 
   private static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
@@ -203,16 +222,17 @@ final class TabletRepair implements RepairPlanner.NodeView {
       case Finish _, ReportDivergence _ -> callback.accept(Result.FINISHED);
       case RetryLater _ -> callback.accept(Result.RETRY_LATER);
       case DropRetired(long nodeId, ReplicaInfo retired) ->
-          orders.dropReplicas(nodeId, List.of(retired), this::continueAfterReply);
+          orders.dropReplicas(nodeId, List.of(retired), reply -> continueAfterReply(nodeId, reply));
       case Create(Replica replica) -> {
         Schema schema = term.getImage().getTableOf(partition).toStorageSchema();
         orders.createReplicas(
             replica.nodeId(),
             List.of(NodeOrders.defineReplica(partition, key.bucket(), replica.id(), schema)),
-            this::continueAfterReply);
+            reply -> continueAfterReply(replica.nodeId(), reply));
       }
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
-          orders.publishVersions(replica.nodeId(), transactions, this::continueAfterReply);
+          orders.publishVersions(
+              replica.nodeId(), transactions, reply -> continueAfterReply(replica.nodeId(), reply));
       case Clone clone -> cloneReplica(clone, partition, tablet, observation);
       case Add(long nodeId) -> {
         context.placer().adjustReplicaCount(nodeId, 1);
@@ -288,17 +308,19 @@ final class TabletRepair implements RepairPlanner.NodeView {
                       cloneDestinationId = 0;
                       context.cloneLimiter().release(sourceNodeId, destinationNodeId);
                       context.orders().raiseCompactionLimit(destinationNodeId, partition);
-                      continueAfterReply(reply);
+                      continueAfterReply(destinationNodeId, reply);
                     }));
   }
 
-  private void continueAfterReply(Reply reply) {
-    if (reply.getStatus() == Status.OK) {
-      observeReplicas();
-    } else {
+  private void continueAfterReply(long nodeId, Reply reply) {
+    if (reply.getStatus() != Status.OK) {
       logger.debug("Repair of {} failed with {}: {}", key, reply.getStatus(), reply.getMessage());
-      callback.accept(
-          reply.getStatus() == Status.TIMEOUT ? Result.CLONE_TIMED_OUT : Result.RETRY_LATER);
+      refusingNodeIds.add(nodeId);
+    }
+    if (reply.getStatus() == Status.TIMEOUT) {
+      callback.accept(Result.CLONE_TIMED_OUT);
+    } else {
+      observeReplicas();
     }
   }
 

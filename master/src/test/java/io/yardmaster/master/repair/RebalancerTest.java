@@ -45,6 +45,27 @@ class RebalancerTest {
   }
 
   @Test
+  void movesReplicasOnlyBeyondFivePercentOfMeanCount() {
+    MetadataImage within = createImage(6, 60, partitionId -> partitionId <= 31 ? 1 : 4);
+    MetadataImage beyond = createImage(6, 60, partitionId -> partitionId <= 32 ? 1 : 4);
+
+    assertThat(planMoves(within, 6, new WriteRates(within, 0))).isEmpty();
+    assertThat(planMoves(beyond, 6, new WriteRates(beyond, 0))).isNotEmpty();
+  }
+
+  @Test
+  void movesReplicasOnlyBeyondTenPercentOfMeanRows() {
+    MetadataImage image = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
+    MetadataImage within = loadRows(image, partitionId -> partitionId <= 100 ? 1_090_000 : 910_000);
+    MetadataImage beyond = loadRows(image, partitionId -> partitionId <= 100 ? 1_110_000 : 890_000);
+
+    assertThat(planMoves(within, 6, new WriteRates(within, 0))).isEmpty();
+    assertThat(planMoves(beyond, 6, new WriteRates(beyond, 0)))
+        .isNotEmpty()
+        .allMatch(move -> move.sourceNodeId() <= 3);
+  }
+
+  @Test
   void spreadsBusyPartitionsOverBalancedNodes() {
     MetadataImage image = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
     WriteRates rates = new WriteRates(image, 0);
@@ -94,6 +115,19 @@ class RebalancerTest {
     assertThat(planMoves(createImage(nodes, image.partitions()), 4, new WriteRates(image, 0)))
         .hasSize(BUCKET_COUNT)
         .allMatch(move -> move.sourceNodeId() <= 2 && move.destination().getId() == 4);
+  }
+
+  private static MetadataImage loadRows(MetadataImage image, LongUnaryOperator getRowCount) {
+    PSortedMap<Long, Partition> partitions = image.partitions();
+    for (Partition partition : image.partitions().values()) {
+      partitions =
+          partitions.plus(
+              partition.id(),
+              partition
+                  .withNextVersionCommitted()
+                  .withNextVersionVisible(getRowCount.applyAsLong(partition.id())));
+    }
+    return createImage(image.nodes(), partitions);
   }
 
   private static MetadataImage commitVersions(MetadataImage image, int versionCount) {

@@ -2,6 +2,7 @@ package io.yardmaster.simulator.node;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.yardmaster.protocol.CloneReplicaRequest;
 import io.yardmaster.protocol.FragmentReply;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.HeartbeatReply;
@@ -203,12 +204,7 @@ public final class NodeModel {
                   limit ->
                       compactionLimits.merge(
                           limit.getPartitionId(), limit.getVersion(), Math::max));
-      case CLONE_REPLICA ->
-          reply.setStatus(
-              checkReplica(
-                  findReplica(
-                      request.getCloneReplica().getTabletId(),
-                      request.getCloneReplica().getReplicaId())));
+      case CLONE_REPLICA -> reply.setStatus(checkClone(request.getCloneReplica()));
       case GET_REPLICAS ->
           reply.getGetReplicasBuilder().addAllReplicas(listReplicas(request.getGetReplicas()));
       case GET_COUNTERS ->
@@ -226,6 +222,12 @@ public final class NodeModel {
       return Status.REPLICA_NOT_FOUND;
     }
     return replica.isCorrupt() ? Status.CORRUPT_REPLICA : Status.OK;
+  }
+
+  /** C4. */
+  private Status checkClone(CloneReplicaRequest order) {
+    Status status = checkReplica(findReplica(order.getTabletId(), order.getReplicaId()));
+    return status == Status.OK && info.getDiskAvailableBytes() == 0 ? Status.DISK_FULL : status;
   }
 
   /** R1. */

@@ -52,6 +52,21 @@ class RepairUnderLoadTest extends ScriptedFixture {
   }
 
   @Test
+  void newReplicaOnFullDiskIsPlacedElsewhere() {
+    NodeHost full = addNode();
+    full.setCloneDelay(Duration.ofHours(1));
+    cluster.destroyNode(voters.getFirst());
+    scheduler.runFor(Duration.ofSeconds(8));
+    assertThat(getTablet().replicas()).hasSize(4);
+
+    full.getModel().setDiskFull(true);
+    NodeHost empty = addNode();
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(listVoterHosts()).containsExactlyInAnyOrder(voters.get(1), voters.get(2), empty);
+  }
+
+  @Test
   void tabletWithoutSourceRaisesAlertUntilDiskIsRestored() {
     voters.getFirst().backUpDisk();
     voters.forEach(NodeHost::wipeDisk);
