@@ -1,4 +1,6 @@
 package io.yardmaster.ingest.transaction;
+import java.util.concurrent.CompletableFuture;
+import io.yardmaster.protocol.Request;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
@@ -101,15 +103,28 @@ final class NodeWriter {
       return;
     }
     sending = true;
-    context
+    Request request = image.newRequest(nodeId).setWriteRows(write).build();
+    callNode(node, request)
+        .thenCompose(reply -> repeatInStoredEpoch(node, request, reply))
+        .whenCompleteAsync((reply, _) -> handleReply(reply), context.loop());
+  }
+
+  /**
+   * A new master may not have reached the node yet. The write is then the same as one sent before
+   * the failover: its rowset survives the epoch change (W3), and only a commit gives it an effect.
+   */
+  private CompletableFuture<Reply> repeatInStoredEpoch(
+      StorageNode node, Request request, Reply reply) {
+    return reply.getStatus() == Status.FUTURE_EPOCH
+        ? callNode(node, request.toBuilder().setEpoch(reply.getEpoch()).build())
+        : CompletableFuture.completedFuture(reply);
+  }
+
+  private CompletableFuture<Reply> callNode(StorageNode node, Request request) {
+    return context
         .cluster()
         .storageClient()
-        .call(
-            node.getAddress(),
-            Lane.WRITE,
-            image.newRequest(nodeId).setWriteRows(write).build(),
-            REQUEST_TIMEOUT)
-        .whenCompleteAsync((reply, _) -> handleReply(reply), context.loop());
+        .call(node.getAddress(), Lane.WRITE, request, REQUEST_TIMEOUT);
   }
 
   /** Stops, and returns true, if items are outstanding and the master has found the node dead. */

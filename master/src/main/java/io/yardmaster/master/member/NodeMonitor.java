@@ -13,6 +13,12 @@ import java.util.function.LongConsumer;
 
 /** Keeps a {@link NodeHeartbeat} running for each node of the image. */
 public final class NodeMonitor {
+  /**
+   * A node answers a new epoch with a full report (T2). Spacing keeps those reports from delaying
+   * the few nodes that loads are waiting for.
+   */
+  private static final Duration FIRST_HEARTBEAT_SPACING = Duration.ofMillis(3);
+
   private final Term term;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
   private final Duration gracePeriod;
@@ -33,12 +39,14 @@ public final class NodeMonitor {
   public void updateNodes() {
     Set<Long> nodeIds = term.getImage().nodes().keySet();
     heartbeats.keySet().retainAll(nodeIds);
+    Duration delay = Duration.ZERO;
     for (long nodeId : nodeIds) {
       if (!heartbeats.containsKey(nodeId)) {
         NodeHeartbeat heartbeat =
             new NodeHeartbeat(term, nodeId, () -> recoveryListener.accept(nodeId));
         heartbeats.put(nodeId, heartbeat);
-        heartbeat.sendHeartbeat();
+        term.scheduleFirstHeartbeat(nodeId, delay, heartbeat::sendHeartbeat);
+        delay = delay.plus(FIRST_HEARTBEAT_SPACING);
       }
     }
   }

@@ -20,8 +20,21 @@ final class OrderGate {
   private final LongSet openNodeIds = new LongOpenHashSet();
   private final Long2ObjectMap<List<Runnable>> heldOrdersByNode = new Long2ObjectOpenHashMap<>();
 
+  private final Long2ObjectMap<Runnable> deferredHeartbeats = new Long2ObjectOpenHashMap<>();
+
   OrderGate(int initialNodeCount) {
     this.initialNodeCount = initialNodeCount;
+  }
+
+  void deferHeartbeat(long nodeId, Runnable sendHeartbeat) {
+    deferredHeartbeats.put(nodeId, sendHeartbeat);
+  }
+
+  void sendDeferredHeartbeat(long nodeId) {
+    Runnable sendHeartbeat = deferredHeartbeats.remove(nodeId);
+    if (sendHeartbeat != null) {
+      sendHeartbeat.run();
+    }
   }
 
   void sendOrHold(long nodeId, Runnable sendOrder) {
@@ -29,6 +42,7 @@ final class OrderGate {
       sendOrder.run();
     } else {
       heldOrdersByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(sendOrder);
+      sendDeferredHeartbeat(nodeId);
     }
   }
 

@@ -129,6 +129,12 @@ public final class Term {
     }
   }
 
+  /** Runs {@code sendHeartbeat} after {@code delay}, or as soon as an order waits for it. */
+  public void scheduleFirstHeartbeat(long nodeId, Duration delay, Runnable sendHeartbeat) {
+    orderGate.deferHeartbeat(nodeId, sendHeartbeat);
+    schedule(delay, () -> orderGate.sendDeferredHeartbeat(nodeId));
+  }
+
   private void sendRequest(
       StorageNode node, Lane lane, Request request, Duration timeout, Consumer<Reply> callback) {
     environment
