@@ -1,6 +1,4 @@
 package io.yardmaster.ingest.transaction;
-import java.util.concurrent.CompletableFuture;
-import io.yardmaster.protocol.Request;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
@@ -11,6 +9,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

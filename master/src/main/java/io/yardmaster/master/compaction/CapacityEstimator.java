@@ -36,12 +36,15 @@ final class CapacityEstimator {
   private static final int REPRESENTATIVE_NODE_COUNT = 6;
 
   private static final double METER_RETENTION_SECONDS = 600;
+  private static final double SATURATION_AVERAGING_SECONDS = 20;
 
   private final SortedMap<Long, CompactionMeter> meters = new TreeMap<>();
   private NodeCapacities capacities = NodeCapacities.UNKNOWN;
   private double typicalCapacity;
   private int maxMeasuredNodeCount;
   private double unsaturatedSeconds;
+  private int saturatedSampleCount;
+  private double saturatedNodeCount;
 
   /** Adopts an earlier master's estimate. */
   void resumeFrom(ThrottleStatus status) {
@@ -65,14 +68,24 @@ final class CapacityEstimator {
         meters.computeIfAbsent(nodeId, _ -> new CompactionMeter(counters, nowNanos));
     if (meter.recordCounters(counters, isStarving, nowNanos)) {
       unsaturatedSeconds = 0;
+      saturatedSampleCount++;
     }
   }
 
   /** Revises the estimates, {@code seconds} after the last call. */
   void updateEstimates(double seconds, long nowNanos) {
     unsaturatedSeconds += seconds;
+    saturatedNodeCount +=
+        (saturatedSampleCount - saturatedNodeCount)
+            * Math.min(1, seconds / SATURATION_AVERAGING_SECONDS);
+    saturatedSampleCount = 0;
     meters.values().removeIf(meter -> meter.getAgeSeconds(nowNanos) > METER_RETENTION_SECONDS);
     updateCapacities();
+  }
+
+  /** Returns a recent average. */
+  double getSaturatedNodeCount() {
+    return saturatedNodeCount;
   }
 
   /** Returns 0 until a node has been saturated. */

@@ -16,8 +16,11 @@ import java.util.Collection;
 public final class CompactionThrottle {
   public static final double MAX_INTERVAL_SECONDS = 4;
 
-  /** Leaves room for the imbalance that rebalancing tolerates, and lets a backlog drain. */
-  private static final double TARGET_UTILIZATION = 0.88;
+  // The target is lowest while this share of the nodes is saturated, which lets their backlog
+  // drain.
+  private static final double MAX_SATURATED_SHARE = 0.05;
+  private static final double MIN_TARGET_UTILIZATION = 0.87;
+  private static final double MAX_TARGET_UTILIZATION = 0.94;
 
   /**
    * The change of the interval per second and unit of relative rate error: relative up to an
@@ -55,7 +58,8 @@ public final class CompactionThrottle {
   public void recordPublishes(
       long rowsetCount, double seconds, Collection<Long> liveNodeIds, long nowNanos) {
     estimator.updateEstimates(seconds, nowNanos);
-    double targetRate = TARGET_UTILIZATION * estimator.getTotalCapacity(liveNodeIds);
+    double targetRate =
+        getTargetUtilization(liveNodeIds.size()) * estimator.getTotalCapacity(liveNodeIds);
     if (targetRate == 0) {
       return;
     }
@@ -78,5 +82,12 @@ public final class CompactionThrottle {
 
   NodeCapacities getCapacities() {
     return estimator.getCapacities();
+  }
+
+  private double getTargetUtilization(int nodeCount) {
+    double saturation =
+        Math.min(
+            1, estimator.getSaturatedNodeCount() / Math.max(1, MAX_SATURATED_SHARE * nodeCount));
+    return MAX_TARGET_UTILIZATION - saturation * (MAX_TARGET_UTILIZATION - MIN_TARGET_UTILIZATION);
   }
 }
