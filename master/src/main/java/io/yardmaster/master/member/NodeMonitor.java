@@ -1,5 +1,6 @@
 package io.yardmaster.master.member;
 
+import com.google.common.collect.Comparators;
 import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
@@ -18,6 +19,8 @@ public final class NodeMonitor {
    * the few nodes that loads are waiting for.
    */
   private static final Duration FIRST_HEARTBEAT_SPACING = Duration.ofMillis(3);
+
+  private static final Duration MAX_FIRST_HEARTBEAT_DELAY = Duration.ofSeconds(1);
 
   private final Term term;
   private final Long2ObjectMap<NodeHeartbeat> heartbeats = new Long2ObjectLinkedOpenHashMap<>();
@@ -39,6 +42,9 @@ public final class NodeMonitor {
   public void updateNodes() {
     Set<Long> nodeIds = term.getImage().nodes().keySet();
     heartbeats.keySet().retainAll(nodeIds);
+    Duration spacing =
+        Comparators.min(
+            FIRST_HEARTBEAT_SPACING, MAX_FIRST_HEARTBEAT_DELAY.dividedBy(nodeIds.size() + 1));
     Duration delay = Duration.ZERO;
     for (long nodeId : nodeIds) {
       if (!heartbeats.containsKey(nodeId)) {
@@ -46,7 +52,7 @@ public final class NodeMonitor {
             new NodeHeartbeat(term, nodeId, () -> recoveryListener.accept(nodeId));
         heartbeats.put(nodeId, heartbeat);
         term.scheduleFirstHeartbeat(nodeId, delay, heartbeat::sendHeartbeat);
-        delay = delay.plus(FIRST_HEARTBEAT_SPACING);
+        delay = delay.plus(spacing);
       }
     }
   }
