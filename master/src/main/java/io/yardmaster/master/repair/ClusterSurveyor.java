@@ -30,6 +30,7 @@ public final class ClusterSurveyor {
 
   private record Survey(
       List<TabletKey> misplacedTablets,
+      int underReplicatedCount,
       Long2IntOpenHashMap replicaCounts,
       WriteRates rates,
       List<Move> moves) {}
@@ -84,6 +85,7 @@ public final class ClusterSurveyor {
         survey -> {
           placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
           dropDecommissionedNodes(survey.replicaCounts());
+          repairs.setUnderReplicatedCount(survey.underReplicatedCount());
           repairs.checkTablets(
               survey.misplacedTablets().iterator(),
               () -> {
@@ -105,18 +107,20 @@ public final class ClusterSurveyor {
       LongSet leavingNodeIds,
       Optional<Rebalancer.ClusterView> rebalancerView) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
+    int underReplicatedCount = 0;
     NodeStates nodeStates = new NodeStates(liveNodeIds, leavingNodeIds);
     for (Partition partition : image.partitions().values()) {
       for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        underReplicatedCount += nodeStates.lacksVoter(partition.layout(), bucket) ? 1 : 0;
         if (nodeStates.isMisplaced(partition.layout(), bucket)) {
           misplacedTablets.add(new TabletKey(partition.id(), bucket));
         }
       }
     }
-    Long2IntOpenHashMap replicaCounts = ReplicaPlacer.countReplicas(image);
     return new Survey(
         misplacedTablets,
-        replicaCounts,
+        underReplicatedCount,
+        ReplicaPlacer.countReplicas(image),
         rates,
         rebalancerView.map(view -> Rebalancer.planMoves(view, rates)).orElse(List.of()));
   }

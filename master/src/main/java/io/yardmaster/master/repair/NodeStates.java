@@ -18,6 +18,16 @@ final class NodeStates {
     destinationCount = Sets.difference(liveNodeIds, leavingNodeIds).size();
   }
 
+  /** Returns whether a tablet needs another voter, whether or not it can get one. */
+  boolean lacksVoter(TabletLayout layout, int bucket) {
+    int voterCount = 0;
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      voterCount +=
+          layout.isVoting(slot) && !leavingNodeIds.contains(layout.getNodeId(slot)) ? 1 : 0;
+    }
+    return voterCount < layout.getReplicationFactor();
+  }
+
   /**
    * Returns whether repair can improve a tablet's replicas. It cannot add one if every destination
    * has one, as on three nodes of which one is dead; each survey would then check every tablet.

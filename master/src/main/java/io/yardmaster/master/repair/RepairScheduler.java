@@ -71,6 +71,7 @@ public final class RepairScheduler {
 
   private final Multiset<Long> pinnedPartitionIds = HashMultiset.create();
   private int runningMoveCount;
+  private int underReplicatedCount;
 
   public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
     this.term = term;
@@ -165,10 +166,17 @@ public final class RepairScheduler {
         requestedTablets.size()
             - Sets.intersection(runningRepairs.keySet(), requestedTablets).size();
     return RepairStatus.newBuilder()
-        .setPendingTabletCount(waitingCount + runningRepairs.size() + queuedMoves.size())
+        .setPendingTabletCount(
+            Math.max(
+                underReplicatedCount, waitingCount + runningRepairs.size() + queuedMoves.size()))
         .setRunningCloneCount(context.cloneLimiter().getRunningCount())
         .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
         .build();
+  }
+
+  /** A tablet without a source or a destination is in no queue, but its repair is still pending. */
+  void setUnderReplicatedCount(int tabletCount) {
+    underReplicatedCount = tabletCount;
   }
 
   boolean acceptsMoves() {

@@ -3,6 +3,7 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.master.proto.RepairStatus;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
@@ -72,18 +73,33 @@ class RepairUnderLoadTest extends ScriptedFixture {
     voters.forEach(NodeHost::wipeDisk);
     voters.forEach(NodeHost::startIfDead);
     scheduler.runFor(Duration.ofSeconds(10));
-    assertThat(listAlerts()).singleElement().asString().contains("No replica of tabletId=");
+    assertThat(getRepairStatus().getAlertsList())
+        .singleElement()
+        .asString()
+        .contains("No replica of tabletId=");
 
     voters.getFirst().restoreDisk();
     voters.getFirst().startIfDead();
     scheduler.runFor(Duration.ofSeconds(10));
 
-    assertThat(listAlerts()).isEmpty();
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
     assertLoadBecomesVisible();
   }
 
-  private List<String> listAlerts() {
-    return getServices().context().health().getStatus().getRepair().getAlertsList();
+  @Test
+  void tabletWithoutDestinationStaysPendingUntilNodeIsAdded() {
+    cluster.destroyNode(voters.getFirst());
+    scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(getRepairStatus().getPendingTabletCount()).isOne();
+
+    addNode();
+    scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(getRepairStatus().getPendingTabletCount()).isZero();
+  }
+
+  private RepairStatus getRepairStatus() {
+    return getServices().context().health().getStatus().getRepair();
   }
 
   private List<NodeHost> listVoterHosts() {
