@@ -128,7 +128,11 @@ final class Rebalancer {
   private Collection<Partition> samplePartitions() {
     List<Partition> partitions =
         cluster.image().partitions().values().stream()
-            .filter(partition -> partition.created() && !hasLongRetainedHistory(partition))
+            .filter(Partition::created)
+            .filter(
+                partition ->
+                    !hasLongRetainedHistory(partition)
+                        || fullNodeIds.longStream().anyMatch(partition.layout()::hasReplicaOn))
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(partitions, random);
     Map<Long, Partition> sample = new LinkedHashMap<>();

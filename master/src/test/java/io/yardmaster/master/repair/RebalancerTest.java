@@ -95,6 +95,15 @@ class RebalancerTest {
   }
 
   @Test
+  void movesYoungPartitionOffFullNode() {
+    MetadataImage image = commitVersions(createImage(6, 1, _ -> 4), 1_000);
+    WriteRates rates = new WriteRates(image, 0);
+    rates.ratesByPartition().put(1, 10);
+
+    assertThat(planMoves(image, 5, rates)).isNotEmpty().allMatch(move -> move.sourceNodeId() == 6);
+  }
+
+  @Test
   void movesReplicasOffFullNode() {
     MetadataImage image = createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4);
 
