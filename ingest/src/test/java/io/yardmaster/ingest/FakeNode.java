@@ -47,6 +47,7 @@ final class FakeNode {
 
   long replyDelayMillis = 1;
   Status status = Status.OK;
+  long epoch;
   boolean alive = true;
   Set<Long> refusedTabletIds = Set.of();
   Consumer<WriteRowsRequest> writeListener = _ -> {};
@@ -74,6 +75,9 @@ final class FakeNode {
       return reply.build();
     }
 
+    if (request.getEpoch() > epoch) {
+      return reply.setStatus(Status.FUTURE_EPOCH).setEpoch(epoch).build();
+    }
     WriteRowsRequest write = request.getWriteRows();
     writeListener.accept(write);
     WriteRowsReply.Builder results = WriteRowsReply.newBuilder();

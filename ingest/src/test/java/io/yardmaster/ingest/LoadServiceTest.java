@@ -251,6 +251,16 @@ class LoadServiceTest {
   }
 
   @Test
+  void writesToNodesThatNewMasterHasNotReached() {
+    cluster.nodes.forEach(node -> node.epoch = master.getImage().epoch() - 1);
+
+    CompletableFuture<LoadResult> result = cluster.submitLoad(0, table, "early", 1, 0);
+    loop.advanceMillis(20);
+
+    assertThat(result).isCompleted();
+  }
+
+  @Test
   void recognizesOwnAttemptWhenReplyToForwardIsLost() {
     cluster.losesPeerReplies = true;
 

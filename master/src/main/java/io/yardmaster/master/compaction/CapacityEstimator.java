@@ -50,6 +50,8 @@ final class CapacityEstimator {
   void resumeFrom(ThrottleStatus status) {
     typicalCapacity = status.getNodeCapacity();
     maxMeasuredNodeCount = Math.max(maxMeasuredNodeCount, status.getMeasuredNodeCount());
+    // An upper bound, until this master has samples of its own.
+    saturatedNodeCount = maxMeasuredNodeCount;
   }
 
   boolean hasEstimate() {

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds a term's orders to a node until the first heartbeat to it has ended. Only a heartbeat
- * raises the epoch (O1), so an earlier order would be refused and then wait for its backoff.
+ * raises the epoch (O1), so an earlier order would be refused and then wait for its backoff. A held
+ * order also ends the delay of that heartbeat.
  */
 final class OrderGate {
   private static final Logger logger = LoggerFactory.getLogger(OrderGate.class);
