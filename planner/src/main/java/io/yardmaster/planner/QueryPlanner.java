@@ -74,19 +74,18 @@ public final class QueryPlanner {
       List<NamedColumn> columns,
       List<? extends @Nullable Object> parameters,
       PlanningContext context) {
-    StatementBinder binder =
-        new StatementBinder(parser, context, StatementArguments.withoutSlots(parameters));
-    return translateErrors(() -> binder.bindExpression(expression, columns));
+    return bindExpression(expression, List.of(), columns, parameters, context);
   }
 
-  /** Like {@link #compileExpression}, with a BOOLEAN result. */
+  /** Like {@link #compileExpression}, with a BOOLEAN result. Names may have {@code qualifier}. */
   public Expr compilePredicate(
       SqlExpression predicate,
+      List<String> qualifier,
       List<NamedColumn> columns,
       List<? extends @Nullable Object> parameters,
       PlanningContext context) {
-    return compileExpression(
-        new SqlExpression.Cast(predicate, "boolean", List.of()), columns, parameters, context);
+    SqlExpression condition = new SqlExpression.Cast(predicate, "boolean", List.of());
+    return bindExpression(condition, qualifier, columns, parameters, context);
   }
 
   /** Returns the value of an expression without columns and subqueries. */
@@ -96,6 +95,17 @@ public final class QueryPlanner {
       PlanningContext context) {
     Expr folded = compileExpression(expression, List.of(), parameters, context);
     return translateErrors(() -> ConstantFolder.requireConstant(folded));
+  }
+
+  private Expr bindExpression(
+      SqlExpression expression,
+      List<String> qualifier,
+      List<NamedColumn> columns,
+      List<? extends @Nullable Object> parameters,
+      PlanningContext context) {
+    StatementBinder binder =
+        new StatementBinder(parser, context, StatementArguments.withoutSlots(parameters));
+    return translateErrors(() -> binder.bindExpression(expression, qualifier, columns));
   }
 
   private QueryPlan planWithCache(

@@ -81,7 +81,11 @@ class QueryPlannerTest {
 
     Expr compiled =
         fixture.planner.compilePredicate(
-            predicate, List.of(new NamedColumn("day", Types.DATE)), List.of(), fixture.session);
+            predicate,
+            List.of("t"),
+            List.of(new NamedColumn("day", Types.DATE)),
+            List.of(),
+            fixture.session);
 
     assertThat(PlannerFixture.describeExpression(compiled, List.of("day")))
         .isEqualTo("less(day, 2024-02-29)");

@@ -40,10 +40,11 @@ record Field(
     this(List.of(), name, value, null, Visibility.VISIBLE);
   }
 
-  static List<Field> createFields(List<NamedColumn> columns) {
+  static List<Field> createFields(List<String> qualifier, List<NamedColumn> columns) {
     List<Field> fields = new ArrayList<>();
     for (NamedColumn column : columns) {
-      fields.add(new Field(column.name(), new ColumnReference(fields.size(), column.type())));
+      Expr value = new ColumnReference(fields.size(), column.type());
+      fields.add(new Field(qualifier, column.name(), value, null, Visibility.VISIBLE));
     }
     return fields;
   }

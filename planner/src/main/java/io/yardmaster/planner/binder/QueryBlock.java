@@ -89,8 +89,7 @@ final class QueryBlock {
 
   @Nullable Field findField(List<String> name) {
     context.getLimits().countNameLookup(fields.size());
-    // Outside a query there is only one table, whatever the name calls it.
-    Field field = Field.findField(fields, node == null ? List.of(name.getLast()) : name);
+    Field field = Field.findField(fields, name);
     if (field != null) {
       referencedFields.add(field);
     }
@@ -124,9 +123,14 @@ final class QueryBlock {
     node = grouped;
     isGrouped = true;
     fields = fields.stream().map(field -> field.mapValue(QueryBlock::markUngrouped)).toList();
-    boundExpressions.replaceAll((_, value) -> markUngrouped(value));
-    groupKeyColumns.clear();
     List<Expr> columns = Algebra.getColumns(grouped);
+    // Even a constant item is NULL in the grouping sets that omit it.
+    boundExpressions.replaceAll(
+        (_, value) ->
+            !Expressions.hasColumns(value) && keys.contains(value)
+                ? columns.get(keys.indexOf(value))
+                : markUngrouped(value));
+    groupKeyColumns.clear();
     for (int index = 0; index < keys.size(); index++) {
       if (Expressions.hasColumns(keys.get(index))) {
         groupKeyColumns.put(markUngrouped(keys.get(index)), columns.get(index));

@@ -61,9 +61,12 @@ public final class StatementBinder {
         context.getDependencies());
   }
 
-  /** Returns {@code expression}, folded, over a row of {@code columns}. */
-  public Expr bindExpression(SqlExpression expression, List<NamedColumn> columns) {
-    QueryBlock block = new QueryBlock(context, scope, Field.createFields(columns));
+  /**
+   * Returns {@code expression}, folded, over the {@code columns} of the table {@code qualifier}.
+   */
+  public Expr bindExpression(
+      SqlExpression expression, List<String> qualifier, List<NamedColumn> columns) {
+    QueryBlock block = new QueryBlock(context, scope, Field.createFields(qualifier, columns));
     Expr bound = new ExpressionBinder(block, Clause.ARGUMENT).bindTypedExpression(expression);
     return context.getSlots().pinAndFold(Conversions.convertToResult(bound));
   }

@@ -78,7 +78,9 @@ final class TableBinder {
       case CatalogRelation.StoredTable(Table stored) ->
           bindStoredTable(stored, table.partitionNames(), dependency);
       case CatalogRelation.VirtualTable virtual ->
-          bindVirtualTable(virtual).rename(qualifier, List.of());
+          createRelation(
+              new VirtualTableReader(virtual, context.getSlots())::readRows,
+              Field.createFields(qualifier, virtual.columns()));
       case CatalogRelation.View(ViewDefinition view) ->
           new QueryBinder(context)
               .bindQuery(
@@ -130,11 +132,6 @@ final class TableBinder {
             new LogicalPlan.Scan(
                 table.id(), partitionNames, columns, null, (double) source.rowCount()),
         fields);
-  }
-
-  private Relation bindVirtualTable(CatalogRelation.VirtualTable table) {
-    VirtualTableReader reader = new VirtualTableReader(table, context.getSlots());
-    return createRelation(reader::readRows, Field.createFields(table.columns()));
   }
 
   private Relation createRelation(SourceNode.Reader source, List<Field> fields) {

@@ -79,15 +79,14 @@ public final class Decorrelator {
       source = project.getInput();
     }
     if (source instanceof Aggregate aggregate && aggregate.getGroupSet().isEmpty()) {
+      // Above the join, the value is computed for an outer row without a group too, and for no
+      // other
+      // row: the check for several rows must not fail on a value that the outer query lacks.
       PulledUp grouped = pullUpThroughAggregate(aggregate);
-      if (grouped != null) {
-        // An outer row without a group still has a result: that of aggregating no rows.
-        List<Expr> results =
-            DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
-        return appendColumn(
-            join(JoinRelType.LEFT, grouped, List.of()),
-            value.replaceColumns(column -> results.get(column.index())));
-      }
+      List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
+      return appendColumn(
+          join(JoinRelType.LEFT, grouped == null ? pushDownDomain(aggregate) : grouped, List.of()),
+          value.replaceColumns(column -> results.get(column.index())));
     }
     RelNode joined = joinSubquery(JoinRelType.LEFT, subquery, List.of());
     return appendColumn(joined, Algebra.getColumns(joined).get(Algebra.getWidth(outer)));

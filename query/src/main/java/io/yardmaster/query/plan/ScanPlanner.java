@@ -1,5 +1,6 @@
 package io.yardmaster.query.plan;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
@@ -32,10 +33,13 @@ final class ScanPlanner {
     List<PartitionScan> partitions =
         pruner.selectPartitions(image, table, scan.columns(), conjuncts);
     if (!scan.partitionNames().isEmpty()) {
-      Set<String> names = Set.copyOf(scan.partitionNames());
+      Set<Long> namedIds =
+          Set.copyOf(
+              Lists.transform(
+                  table.selectPartitions(scan.partitionNames()), PartitionIndex.Entry::id));
       partitions =
           partitions.stream()
-              .filter(partition -> names.contains(partition.partition().definition().getName()))
+              .filter(partition -> namedIds.contains(partition.partition().id()))
               .toList();
     }
     if (partitions.isEmpty()) {

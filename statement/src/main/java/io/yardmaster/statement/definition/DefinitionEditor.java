@@ -8,8 +8,10 @@ import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -136,6 +138,14 @@ public final class DefinitionEditor {
         column.getColumn().getNullable() || column.getColumn().hasDefaultValue(),
         "NOT NULL column '%s' needs a DEFAULT for the existing rows",
         column.getName());
+    // Loads round the default to the column's precision, but existing rows would read it unrounded.
+    long unitMicros = Dates.MICROS_PER_SECOND / LongMath.pow(10, column.getDatetimePrecision());
+    checkValid(
+        !column.getColumn().getType().equals(Types.DATETIME)
+            || column.getColumn().getDefaultValue().getIntegerValue() % unitMicros == 0,
+        "The default of column '%s' has more fraction digits than %s",
+        column.getName(),
+        column.getDeclaredType());
     insertColumn(table, index, column);
     checkKeyModel(table, index);
   }

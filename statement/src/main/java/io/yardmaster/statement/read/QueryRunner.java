@@ -88,9 +88,16 @@ public final class QueryRunner {
   }
 
   public Expr compilePredicate(
-      StatementContext context, SqlExpression predicate, List<NamedColumn> columns) {
+      StatementContext context,
+      SqlExpression predicate,
+      List<String> qualifier,
+      List<NamedColumn> columns) {
     return planner.compilePredicate(
-        predicate, columns, context.getParameters(), createPlanningContext(context, null));
+        predicate,
+        qualifier,
+        columns,
+        context.getParameters(),
+        createPlanningContext(context, null));
   }
 
   /** Starts {@code plan} under the statement's snapshot, deadline and cancellation. */

@@ -132,7 +132,8 @@ public final class UpdateStatements {
     List<String> partitionNames = Clauses.decodePartitionNames(statement.partitionSelection());
     TableDefinition definition = table.definition();
 
-    Optional<Expr> compiled = compileCondition(condition, definition);
+    TableReference.NamedTable source = createSource(name, partitionNames, statement.alias);
+    Optional<Expr> compiled = compileCondition(condition, source, definition);
     if (compiled.orElse(null) instanceof Expr.Constant constant
         && !Objects.equals(constant.value(), true)) {
       return StatementResult.EMPTY;
@@ -170,20 +171,18 @@ public final class UpdateStatements {
     }
     String marker = table.getColumn(definition.getDeleteMarkerColumnId()).getName();
     return attemptRewrite(
-        new Rewrite(
-            createSource(name, partitionNames, statement.alias),
-            Map.of(marker, new SqlExpression.Constant(true)),
-            condition),
-        table);
+        new Rewrite(source, Map.of(marker, new SqlExpression.Constant(true)), condition), table);
   }
 
-  private Optional<Expr> compileCondition(SqlExpression condition, TableDefinition table) {
+  private Optional<Expr> compileCondition(
+      SqlExpression condition, TableReference.NamedTable source, TableDefinition table) {
+    List<String> qualifier = source.alias() == null ? source.name() : List.of(source.alias());
     List<NamedColumn> columns =
         Lists.transform(
             table.getColumnsList(),
             column -> new NamedColumn(column.getName(), column.getColumn().getType()));
     try {
-      return Optional.of(queries.compilePredicate(context, condition, columns));
+      return Optional.of(queries.compilePredicate(context, condition, qualifier, columns));
     } catch (YardmasterException e) {
       if (table.getKeyModel() == KeyModel.UNIQUE) {
         return Optional.empty(); // A subquery needs the planner, which reports any real error.
