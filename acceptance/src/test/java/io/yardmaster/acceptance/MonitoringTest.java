@@ -33,7 +33,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 class MonitoringTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final Pattern METRIC_NAME = Pattern.compile("\\b(?:yardmaster|disk)_\\w+");
+  private static final Pattern METRIC_NAME = Pattern.compile("yardmaster_\\w+|\\bdisk_\\w+_bytes");
 
   private static CoordinatorClient client;
 
@@ -46,14 +46,21 @@ class MonitoringTest {
     client.sendStreamLoad("monitoring", "scans", Map.of("label", "first"), "1\n");
   }
 
-  @Test
-  void exportsEveryMetricThatAlertRulesUse() throws IOException {
-    String rules =
-        Files.readString(
-            Path.of(System.getProperty("yardmaster.root"), "distribution/src/conf/alerts.yml"));
+  @ParameterizedTest
+  @ValueSource(strings = {"distribution/src/conf/alerts.yml", "docs/monitoring.md"})
+  void exportsEveryMetricThatFileNames(String file) throws IOException {
+    String text = Files.readString(Path.of(System.getProperty("yardmaster.root"), file));
 
-    assertThat(findMetricNames(client.fetchText("/metrics", TIMEOUT)))
-        .containsAll(findMetricNames(rules));
+    assertThat(findMetricNames(fetchMasterMetrics())).containsAll(findMetricNames(text));
+  }
+
+  /** A new metric needs a line in {@code MetricDescriptions}. */
+  @Test
+  void describesEveryMetric() {
+    assertThat(fetchMasterMetrics().lines())
+        .filteredOn(line -> line.startsWith("# HELP "))
+        .isNotEmpty()
+        .allMatch(line -> line.matches("# HELP \\w+ \\S.*"));
   }
 
   @Test
@@ -133,6 +140,15 @@ class MonitoringTest {
   private static void waitForText(WebDriver browser, String elementId, String text) {
     Polling.requireWithin(
         TIMEOUT, text, () -> browser.findElement(By.id(elementId)).getText().contains(text));
+  }
+
+  /** Only a coordinator that has been the master has all metrics. */
+  private static String fetchMasterMetrics() {
+    return TestCluster.getShared()
+        .getCluster()
+        .waitForMaster()
+        .client()
+        .fetchText("/metrics", TIMEOUT);
   }
 
   private static Set<String> findMetricNames(String text) {

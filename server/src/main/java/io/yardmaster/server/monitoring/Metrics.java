@@ -43,7 +43,7 @@ public final class Metrics implements AutoCloseable {
   }
 
   public Metrics(Path dataDirectory) {
-    registry.config().meterFilter(new LatencyBuckets());
+    registry.config().meterFilter(new LatencyBuckets()).meterFilter(new MetricDescriptions());
     Stream.of(
             collectorMetrics,
             new JvmMemoryMetrics(),

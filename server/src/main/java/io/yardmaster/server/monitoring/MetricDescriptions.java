@@ -1,0 +1,60 @@
+package io.yardmaster.server.monitoring;
+
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.config.MeterFilter;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the help text of the metrics that are registered without one. */
+final class MetricDescriptions implements MeterFilter {
+  @Override
+  public Meter.Id map(Meter.Id id) {
+    return new Meter.Id(
+        id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), findDescription(id), id.getType());
+  }
+
+  private static @Nullable String findDescription(Meter.Id id) {
+    return switch (id.getName()) {
+      case "process.resident.memory" -> "Resident set size of the process";
+      case "yardmaster.journal.append" ->
+          "Time from proposing a journal entry to applying it, on the master";
+      case "yardmaster.journal.read.index" -> "Time of a read barrier's round to the leader";
+      case "yardmaster.journal.term" -> "Raft term of this coordinator";
+      case "yardmaster.journal.applied.index" -> "Index of the last applied journal entry";
+      case "yardmaster.journal.state" -> "1 for this coordinator's journal state, else 0";
+      case "yardmaster.journal.log" -> "Disk space of the journal's log";
+      case "yardmaster.journal.snapshot" ->
+          "Disk space of the journal's snapshots, with the labels";
+      case "yardmaster.load.duration" -> "Time from the start of a load to its outcome, by status";
+      case "yardmaster.load.group.size" -> "Loads in each transaction of small loads";
+      case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";
+      case "yardmaster.load.reserved" -> "Memory that loads in progress have reserved";
+      case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
+      case "yardmaster.master.report" -> "Time to compare a node's report with the metadata";
+      case "yardmaster.master.reported.replicas" -> "Replicas in the compared reports";
+      case "yardmaster.mysql.connections" -> "Open MySQL connections";
+      case "yardmaster.planner.cache_hits" -> "Queries that used a cached plan";
+      case "yardmaster.planner.cache_misses" -> "Queries that found no valid cached plan";
+      case "yardmaster.query.fragments" -> "Fragments sent to storage nodes";
+      case "yardmaster.query.scan.retries" -> "Scans sent to other replicas after a failure";
+      case "yardmaster.query.scan.hedges" -> "Scans sent to other replicas because they were slow";
+      case "yardmaster.query.restarts" ->
+          "Queries started again, with another plan or without a node";
+      case "yardmaster.query.running" -> "Queries that hold a slot, by class";
+      case "yardmaster.query.waiting" -> "Queries that wait for a slot, by class";
+      case "yardmaster.query.memory.bytes" -> "Memory that running queries have reserved";
+      case "yardmaster.query.result_cache.requests" ->
+          "Partitions taken from the result cache (hit) or scanned (miss)";
+      case "yardmaster.query.result_cache.shared" -> "Waits for the running scan of another query";
+      case "yardmaster.query.result_cache.bytes" -> "Size of the result cache";
+      case "yardmaster.rpc.calls" -> "Calls to storage nodes and coordinators, by lane";
+      case "yardmaster.rpc.request.bytes" -> "Request bytes of outgoing calls, by lane";
+      case "yardmaster.rpc.unanswered.calls" ->
+          "Outgoing calls that ended without a reply, by lane";
+      case "yardmaster.security.failed.logins" -> "Refused MySQL and HTTP logins";
+      case "yardmaster.statement.duration" -> "Time of SQL queries and writes, by kind";
+      case "yardmaster.statement.errors" -> "Failed SQL statements, by error code";
+      default -> id.getDescription();
+    };
+  }
+}
