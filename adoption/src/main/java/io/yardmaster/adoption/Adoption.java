@@ -8,7 +8,6 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.history.History;
-import io.yardmaster.metadata.proto.ExportedLabels;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -43,10 +42,10 @@ public record Adoption(
     for (int offset = 0; offset < imageFile.size(); offset += IMAGE_BYTES_PER_RECORD) {
       ByteString chunk =
           imageFile.substring(offset, Math.min(imageFile.size(), offset + IMAGE_BYTES_PER_RECORD));
-      proposeStep(ImportStep.newBuilder().setImageChunk(chunk));
+      proposeStep(createStep().setImageChunk(chunk));
       finish.addChunkHashes(History.hashImageChunk(chunk));
     }
-    proposeStep(ImportStep.newBuilder().setFinish(finish));
+    proposeStep(createStep().setFinish(finish));
   }
 
   /** Returns how many of the committed transactions are still not visible at the timeout. */
@@ -74,15 +73,10 @@ public record Adoption(
     tier.progress().printStep("Importing %,d labels", plan.labelCount());
     try (ManifestReader reader = new ManifestReader(manifestFile)) {
       reader.skipImage(plan.image());
-      reader.readLabels(
-          (labels, readCount) -> {
-            proposeStep(
-                ImportStep.newBuilder()
-                    .setLabels(
-                        ExportedLabels.newBuilder()
-                            .addAllLabels(plan.target().removeLostLabels(labels))));
-            tier.progress().printUpdate("  %,d of %,d labels", readCount, plan.labelCount());
-          });
+      new LabelImporter(cluster, tier.progress())
+          .importLabels(
+              createStep().build(),
+              reader.streamLabelBatches().map(plan.target()::removeLostLabels));
       if (!reader.readDigest().equals(plan.manifestDigest())) {
         throw new YardmasterException(
             ErrorCode.CONFLICT,
@@ -92,11 +86,13 @@ public record Adoption(
     }
   }
 
+  private ImportStep.Builder createStep() {
+    return ImportStep.newBuilder()
+        .setClusterId(plan.image().cluster().getClusterId())
+        .setManifestDigest(plan.manifestDigest());
+  }
+
   private void proposeStep(ImportStep.Builder step) {
-    cluster.proposeRecord(
-        JournalRecord.newBuilder()
-            .setImportStep(
-                step.setClusterId(plan.image().cluster().getClusterId())
-                    .setManifestDigest(plan.manifestDigest())));
+    cluster.proposeRecord(JournalRecord.newBuilder().setImportStep(step));
   }
 }

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /**
  * Blocking calls to the coordinators that a configuration file names. They use the peer port, so
- * they need the cluster secret, and the peer certificate if there is one.
+ * they need the cluster secret, and the peer certificate if there is one. Thread-safe.
  */
 public final class ClusterConnection implements AutoCloseable {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
@@ -47,7 +47,7 @@ public final class ClusterConnection implements AutoCloseable {
   private final List<String> addresses;
 
   /** The index of the coordinator that answered last. */
-  private int addressIndex;
+  private volatile int addressIndex;
 
   public ClusterConnection(Settings settings) {
     addresses =
@@ -79,7 +79,9 @@ public final class ClusterConnection implements AutoCloseable {
     BeginExportRequest request = BeginExportRequest.newBuilder().setAllowStale(allowStale).build();
     // Without a barrier the coordinators differ, so only the one at rpc_address may answer.
     BeginExportReply export =
-        allowStale ? callOnce(ExportService.BEGIN, request) : callAny(ExportService.BEGIN, request);
+        allowStale
+            ? callOnce(addressIndex, ExportService.BEGIN, request)
+            : callAny(ExportService.BEGIN, request);
     ByteString imageFile = ByteString.EMPTY;
     while (imageFile.size() < export.getImageBytes()) {
       ExportImageRequest read =
@@ -87,7 +89,8 @@ public final class ClusterConnection implements AutoCloseable {
               .setJournalIndex(export.getJournalIndex())
               .setOffset(imageFile.size())
               .build();
-      imageFile = imageFile.concat(callOnce(ExportService.READ_IMAGE, read).getChunk());
+      imageFile =
+          imageFile.concat(callOnce(addressIndex, ExportService.READ_IMAGE, read).getChunk());
     }
     return ImageDecoder.parseImage(MetadataImage.EMPTY, imageFile);
   }
@@ -95,6 +98,7 @@ public final class ClusterConnection implements AutoCloseable {
   /** Returns labels of the image that {@link #fetchImage} has just returned. */
   List<ExportedLabel> fetchLabels(MetadataImage image, long databaseId, String previousLabel) {
     return callOnce(
+            addressIndex,
             ExportService.READ_LABELS,
             ExportLabelsRequest.newBuilder()
                 .setJournalIndex(image.journalIndex())
@@ -129,23 +133,26 @@ public final class ClusterConnection implements AutoCloseable {
   private <Q extends MessageLite, R extends MessageLite> R callAny(
       RpcMethod<Q, R> method, Q request) {
     long startNanos = System.nanoTime();
+    int index = addressIndex;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return callOnce(method, request);
+        R reply = callOnce(index, method, request);
+        addressIndex = index;
+        return reply;
       } catch (YardmasterException e) {
         if (attemptCount > addresses.size()
             && System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
           throw e;
         }
-        addressIndex = (addressIndex + 1) % addresses.size();
+        index = (index + 1) % addresses.size();
         Polling.sleep(RETRY_DELAY);
       }
     }
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callOnce(
-      RpcMethod<Q, R> method, Q request) {
-    String address = addresses.get(addressIndex);
+      int index, RpcMethod<Q, R> method, Q request) {
+    String address = addresses.get(index);
     try {
       return transport.call(address, method, request, ATTEMPT_TIMEOUT).join();
     } catch (CompletionException e) {

@@ -9,11 +9,15 @@ import io.yardmaster.metadata.proto.ExportedLabel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 
 /** Writes the metadata of a running cluster, at one journal index, as a manifest. */
 public record Exporter(ClusterConnection cluster, Progress progress) {
-  /** With {@code allowStale} it needs no master, and may miss the journal's last entries. */
-  public void exportManifest(Path file, boolean allowStale) throws IOException {
+  /**
+   * Returns a summary. With {@code allowStale} it needs no master, and may miss the journal's last
+   * entries.
+   */
+  public String exportManifest(Path file, boolean allowStale) throws IOException {
     try (ManifestWriter writer = new ManifestWriter(file)) {
       progress.printStep("Exporting the catalog");
       MetadataImage image = cluster.fetchImage(allowStale);
@@ -36,7 +40,8 @@ public record Exporter(ClusterConnection cluster, Progress progress) {
         }
       }
       writer.commitFile();
-      progress.printStep(
+      return String.format(
+          Locale.ROOT,
           "Wrote %,d partitions and %,d labels to %s, as of journal_index=%d, epoch=%d and master_address=%s",
           image.partitions().size(),
           labelCount,

@@ -91,6 +91,8 @@ class StoredFormatTest {
       assertFixtureContents(image);
       long databaseId = image.catalog().getDatabase("freight").id();
       assertThat(stateMachine.getHistory(image).streamLabels(databaseId, ""))
+          .allMatch(
+              label -> label.getTableId() == image.catalog().getTable("freight", "scans").id())
           .extracting(LabelStatus::getLabel, LabelStatus::getState)
           .containsExactly(
               tuple("snapshot-precommitted", TransactionState.PRECOMMITTED),
@@ -105,10 +107,13 @@ class StoredFormatTest {
     try (ManifestReader reader = new ManifestReader(fixture.resolve("manifest.jsonl"))) {
       assertFixtureContents(reader.readImage());
       List<ExportedLabel> labels = new ArrayList<>();
-      reader.readLabels((batch, _) -> labels.addAll(batch));
+      reader.streamLabelBatches().forEach(labels::addAll);
       assertThat(labels)
-          .extracting(ExportedLabel::getLabel)
-          .containsExactly("snapshot-precommitted", "snapshot-visible", "tail-visible");
+          .extracting(ExportedLabel::getLabel, ExportedLabel::getCommitted)
+          .containsExactly(
+              tuple("snapshot-precommitted", false),
+              tuple("snapshot-visible", true),
+              tuple("tail-visible", true));
     }
   }
 

@@ -16,7 +16,6 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.statement.security.CredentialCodec;
@@ -161,13 +160,14 @@ public final class AdoptionPlanner {
     tier.progress().printStep("Checking the labels");
     StagedTransactionCheck check = new StagedTransactionCheck(target, findings);
     AtomicLong takenCount = new AtomicLong();
-    reader.readLabels(
-        (labels, readCount) -> {
-          List<ExportedLabel> takenLabels = target.removeLostLabels(labels);
-          takenLabels.forEach(check::checkLabel);
-          takenCount.addAndGet(takenLabels.size());
-          tier.progress().printUpdate("  %,d labels", readCount);
-        });
+    reader
+        .streamLabelBatches()
+        .map(target::removeLostLabels)
+        .forEach(
+            labels -> {
+              labels.forEach(check::checkLabel);
+              tier.progress().printUpdate("  %,d labels", takenCount.addAndGet(labels.size()));
+            });
     check.reportUnlistedTransactions();
     return takenCount.get();
   }

@@ -2,7 +2,7 @@ package io.yardmaster.adoption.command;
 
 import io.yardmaster.adoption.Adoption;
 import io.yardmaster.adoption.ClusterConnection;
-import io.yardmaster.adoption.LabelPreloader;
+import io.yardmaster.adoption.LabelImporter;
 import io.yardmaster.adoption.check.AdoptionPlan;
 import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.check.NodeCheck;
@@ -61,7 +61,7 @@ public final class AdoptCommand implements Subcommand {
       throws IOException {
     try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
       checkNotInUse(cluster.fetchImage(false));
-      new LabelPreloader(cluster, new Progress(command.commandLine().getErr()))
+      new LabelImporter(cluster, new Progress(command.commandLine().getErr()))
           .preloadLabels(manifestFile);
       printResult("Imported the labels of " + manifestFile);
     }

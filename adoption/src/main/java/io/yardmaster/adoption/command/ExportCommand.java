@@ -38,8 +38,8 @@ public final class ExportCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
-      new Exporter(cluster, new Progress(command.commandLine().getErr()))
-          .exportManifest(outputFile, allowStale);
+      Exporter exporter = new Exporter(cluster, new Progress(command.commandLine().getErr()));
+      command.commandLine().getOut().println(exporter.exportManifest(outputFile, allowStale));
     }
     return CommandLine.ExitCode.OK;
   }

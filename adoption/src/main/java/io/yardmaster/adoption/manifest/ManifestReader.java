@@ -12,7 +12,6 @@ import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
 import io.yardmaster.adoption.manifest.ManifestLine.HeaderLine;
 import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -24,10 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /** Reads and validates a manifest in one pass: its image, and then its labels, which it streams. */
 public final class ManifestReader implements Closeable {
@@ -69,20 +65,12 @@ public final class ManifestReader implements Closeable {
             });
   }
 
-  /** Passes the labels to {@code consumer} in batches, with the number that were read so far. */
-  public void readLabels(ObjLongConsumer<List<ExportedLabel>> consumer) {
-    long labelCount = 0;
-    List<ExportedLabel> labels = addLocationToErrors(this::decodeLabels);
-    // The next batch is parsed while the consumer waits for the journal.
-    try (ExecutorService parser = Executors.newSingleThreadExecutor()) {
-      while (!labels.isEmpty()) {
-        CompletableFuture<List<ExportedLabel>> nextLabels =
-            CompletableFuture.supplyAsync(() -> addLocationToErrors(this::decodeLabels), parser);
-        labelCount += labels.size();
-        consumer.accept(labels, labelCount);
-        labels = Futures.await(nextLabels);
-      }
-    }
+  /** Returns the labels in batches, which are read on demand. */
+  public Stream<List<ExportedLabel>> streamLabelBatches() {
+    return Stream.iterate(
+        addLocationToErrors(this::decodeLabels),
+        labels -> !labels.isEmpty(),
+        _ -> addLocationToErrors(this::decodeLabels));
   }
 
   /** Skips to the end of the file, and returns its SHA-256 hash. Call it once, and last. */
@@ -136,6 +124,7 @@ public final class ManifestReader implements Closeable {
         .setTableId(line.tableId())
         .setTxnId(ManifestFormat.checkId("txn_id", line.txnId()))
         .setLabel(line.label())
+        .setCommitted(!image.unfinishedTransactions().containsKey(line.txnId()))
         .build();
   }
 

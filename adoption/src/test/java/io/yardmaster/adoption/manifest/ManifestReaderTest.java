@@ -107,7 +107,7 @@ class ManifestReaderTest {
     try (ManifestReader reader =
         new ManifestReader(Files.writeString(directory.resolve("input.jsonl"), text))) {
       MetadataImage image = reader.readImage();
-      reader.readLabels((batch, _) -> labels.addAll(batch));
+      reader.streamLabelBatches().forEach(labels::addAll);
       return image;
     }
   }

@@ -20,6 +20,7 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.snapshot.SnapshotFiles;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
@@ -139,7 +140,7 @@ record StoredLabelsBenchmark(LocalCluster cluster, long labelCount) {
   }
 
   private void putLabels(History history, long txnId) {
-    long databaseId = history.image().catalog().getDatabase(DATABASE).id();
+    TransactionStatus transaction = history.getTransaction(txnId);
     SplittableRandom random = new SplittableRandom(1);
     for (long number = 1; number <= labelCount; number++) {
       LoadLabel label =
@@ -147,7 +148,7 @@ record StoredLabelsBenchmark(LocalCluster cluster, long labelCount) {
               .setLabel(createLabel(number))
               .setAttemptId(random.nextLong())
               .build();
-      history.putLabel(databaseId, label, txnId);
+      history.putLabel(label, transaction);
       if (number % LABELS_PER_WRITE == 0 || number == labelCount) {
         history.store().flush(/* writeIndex= */ 1);
       }

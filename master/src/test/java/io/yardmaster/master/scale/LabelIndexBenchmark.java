@@ -8,6 +8,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,9 +60,8 @@ final class LabelIndexBenchmark {
     for (long number = 1; number <= labelCount; number++) {
       UUID label = new UUID(Long.divideUnsigned(-1, labelCount) * number, random.nextLong());
       history.putLabel(
-          databaseId,
           LoadLabel.newBuilder().setLabel(label.toString()).setAttemptId(random.nextLong()).build(),
-          number);
+          TransactionStatus.newBuilder().setDatabaseId(databaseId).setTxnId(number).build());
       if (number % LABELS_PER_WRITE == 0 || number == labelCount) {
         history.store().flush(image.journalIndex());
       }

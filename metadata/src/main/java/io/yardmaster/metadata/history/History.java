@@ -1,5 +1,7 @@
 package io.yardmaster.metadata.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -13,6 +15,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -63,29 +66,56 @@ public record History(VersionedStore store, MetadataImage image) {
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
     return store
         .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
-        .mapMulti(
-            (label, output) -> {
-              TransactionStatus status = getTransaction(label.getTxnId());
-              if (status.getState() != TransactionState.ABORTED) {
-                output.accept(
-                    ExportedLabel.newBuilder()
-                        .setDatabaseId(databaseId)
-                        .setTableId(status.getTableId())
-                        .setTxnId(label.getTxnId())
-                        .setLabel(label.getLabel())
-                        .build());
-              }
-            });
+        .map(this::addState)
+        .filter(label -> label.getState() != TransactionState.ABORTED)
+        .map(
+            label ->
+                ExportedLabel.newBuilder()
+                    .setDatabaseId(databaseId)
+                    .setTableId(label.getTableId())
+                    .setTxnId(label.getTxnId())
+                    .setLabel(label.getLabel())
+                    .build());
   }
 
-  public void putLabel(long databaseId, LoadLabel label, long txnId) {
-    store.put(
-        createLabelKey(databaseId, label.getLabel()),
+  public void putLabel(LoadLabel label, TransactionStatus transaction) {
+    LabelStatus.Builder status =
         LabelStatus.newBuilder()
             .setLabel(label.getLabel())
             .setAttemptId(label.getAttemptId())
-            .setTxnId(txnId)
-            .build());
+            .setTxnId(transaction.getTxnId());
+    if (transaction.getState() == TransactionState.COMMITTED) {
+      status.setState(TransactionState.COMMITTED).setTableId(transaction.getTableId());
+    }
+    store.put(createLabelKey(transaction.getDatabaseId(), label.getLabel()), status.build());
+  }
+
+  /**
+   * Stores labels and their transactions' decisions, which an image overrides for as long as it
+   * lists a transaction as unfinished. No image refers to them before the import's last step.
+   */
+  public void putImportedLabels(List<ExportedLabel> labels, long timeMillis) {
+    // Two passes keep the labels of an export in key order, in which RocksDB inserts them fastest.
+    for (ExportedLabel label : labels) {
+      LabelStatus.Builder status =
+          LabelStatus.newBuilder().setLabel(label.getLabel()).setTxnId(label.getTxnId());
+      if (label.getCommitted()) {
+        status.setState(TransactionState.COMMITTED).setTableId(label.getTableId());
+      }
+      store.overwrite(createLabelKey(label.getDatabaseId(), label.getLabel()), status.build());
+    }
+    for (ExportedLabel label : labels) {
+      store.overwrite(
+          createKey(TRANSACTION_KEY, label.getTxnId()),
+          TransactionStatus.newBuilder()
+              .setTxnId(label.getTxnId())
+              .setState(TransactionState.COMMITTED)
+              .setDatabaseId(label.getDatabaseId())
+              .setTableId(label.getTableId())
+              .setFirstLabel(label.getLabel())
+              .setTimeMillis(timeMillis)
+              .build());
+    }
   }
 
   public Optional<Outcome> findCommandOutcome(ByteString requestId) {
@@ -113,21 +143,29 @@ public record History(VersionedStore store, MetadataImage image) {
 
   /** Stores a part of the image of an import, until its last step. */
   public void putImageChunk(ByteString chunk) {
-    store.put(createKey(IMAGE_CHUNK_KEY, 0).concat(hashImageChunk(chunk)), BytesValue.of(chunk));
+    store.put(createChunkKey(hashImageChunk(chunk)), BytesValue.of(chunk));
   }
 
   public Optional<ByteString> findImageChunk(ByteString hash) {
-    return store
-        .find(createKey(IMAGE_CHUNK_KEY, 0).concat(hash), BytesValue.parser())
-        .map(BytesValue::getValue);
+    return store.find(createChunkKey(hash), BytesValue.parser()).map(BytesValue::getValue);
   }
 
   public static ByteString hashImageChunk(ByteString chunk) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(chunk.asReadOnlyByteBuffer()).asBytes());
   }
 
+  /** Reading the transaction's record is a random access, which would dominate a scan of labels. */
   private LabelStatus addState(LabelStatus label) {
-    return label.toBuilder().setState(getTransaction(label.getTxnId()).getState()).build();
+    if (label.getState() == TransactionState.COMMITTED) {
+      return image.unfinishedTransactions().containsKey(label.getTxnId())
+          ? label
+          : label.toBuilder().setState(TransactionState.VISIBLE).build();
+    }
+    TransactionStatus transaction = getTransaction(label.getTxnId());
+    return label.toBuilder()
+        .setState(transaction.getState())
+        .setTableId(transaction.getTableId())
+        .build();
   }
 
   private boolean isAdopted(long replicaId) {
@@ -135,14 +173,19 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   private static ByteString createLabelKey(long databaseId, String label) {
-    return createKey(LABEL_KEY, databaseId).concat(ByteString.copyFromUtf8(label));
+    return createKey(LABEL_KEY, databaseId, label.getBytes(UTF_8));
   }
 
   private static ByteString createCommandKey(ByteString requestId) {
-    return createKey(COMMAND_KEY, 0).concat(requestId);
+    return createKey(COMMAND_KEY, 0, requestId.toByteArray());
   }
 
-  private static ByteString createKey(byte kind, long id) {
-    return ByteString.copyFrom(ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(id).flip());
+  private static ByteString createChunkKey(ByteString hash) {
+    return createKey(IMAGE_CHUNK_KEY, 0, hash.toByteArray());
+  }
+
+  private static ByteString createKey(byte kind, long id, byte... suffix) {
+    ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES + suffix.length);
+    return ByteString.copyFrom(key.put(kind).putLong(id).put(suffix).array());
   }
 }

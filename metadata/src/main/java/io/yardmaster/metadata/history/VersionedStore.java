@@ -6,7 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.yardmaster.metadata.proto.HistoryValue;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class VersionedStore {
   private static final int ENTRIES_PER_PAGE = 1_000;
 
+  private record Write(ByteString content, boolean keepsEarlierVersions) {}
+
   private final KeyValueStore store;
   private final long journalIndex;
-  private final Map<ByteString, ByteString> bufferedWrites = new HashMap<>();
+  private final Map<ByteString, Write> bufferedWrites = new LinkedHashMap<>();
 
   public VersionedStore(KeyValueStore store, long journalIndex) {
     this.store = store;
@@ -35,28 +37,40 @@ public final class VersionedStore {
 
   /** Stores the buffered writes as those of the entry at {@code writeIndex}. */
   public void flush(long writeIndex) {
-    bufferedWrites.replaceAll(
-        (key, content) ->
-            HistoryValue.newBuilder()
-                .addAllVersions(getVisibleVersions(store.get(key)))
-                .addVersions(
-                    HistoryValue.Version.newBuilder()
-                        .setJournalIndex(writeIndex)
-                        .setContent(content))
-                .build()
-                .toByteString());
-    if (!bufferedWrites.isEmpty()) {
-      store.putAll(bufferedWrites);
+    Map<ByteString, ByteString> values = LinkedHashMap.newLinkedHashMap(bufferedWrites.size());
+    bufferedWrites.forEach(
+        (key, write) ->
+            values.put(
+                key,
+                HistoryValue.newBuilder()
+                    .addAllVersions(
+                        write.keepsEarlierVersions()
+                            ? getVisibleVersions(store.get(key))
+                            : List.of())
+                    .addVersions(
+                        HistoryValue.Version.newBuilder()
+                            .setJournalIndex(writeIndex)
+                            .setContent(write.content()))
+                    .build()
+                    .toByteString()));
+    if (!values.isEmpty()) {
+      store.putAll(values);
       bufferedWrites.clear();
     }
   }
 
   void put(ByteString key, MessageLite value) {
-    bufferedWrites.put(key, value.toByteString());
+    bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ true));
+  }
+
+  /** Like {@link #put}, without its read of the store. No earlier view may read {@code key}. */
+  void overwrite(ByteString key, MessageLite value) {
+    bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ false));
   }
 
   <T> Optional<T> find(ByteString key, Parser<T> parser) {
     return Optional.ofNullable(bufferedWrites.get(key))
+        .map(Write::content)
         .or(() -> findVisibleContent(store.get(key)))
         .map(content -> parse(content, parser));
   }

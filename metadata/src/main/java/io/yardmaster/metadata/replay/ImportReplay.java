@@ -6,14 +6,10 @@ import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ImportStep;
-import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.snapshot.ImageDecoder;
 import java.util.HexFormat;
@@ -38,7 +34,7 @@ record ImportReplay(Draft draft) {
       case LABELS ->
           draft.writeHistory(
               history ->
-                  step.getLabels().getLabelsList().forEach(label -> putLabel(history, label)));
+                  history.putImportedLabels(step.getLabels().getLabelsList(), draft.timeMillis));
       case IMAGE_CHUNK ->
           draft.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
       case FINISH -> finishImport(step.getFinish());
@@ -77,23 +73,6 @@ record ImportReplay(Draft draft) {
             .setManifestDigest(step.getManifestDigest())
             .setImportingClusterId(step.getClusterId())
             .build();
-  }
-
-  /** The image overrides this decision for as long as it lists the transaction as unfinished. */
-  private void putLabel(History history, ExportedLabel label) {
-    history.putLabel(
-        label.getDatabaseId(),
-        LoadLabel.newBuilder().setLabel(label.getLabel()).build(),
-        label.getTxnId());
-    history.putDecision(
-        TransactionStatus.newBuilder()
-            .setTxnId(label.getTxnId())
-            .setState(TransactionState.COMMITTED)
-            .setDatabaseId(label.getDatabaseId())
-            .setTableId(label.getTableId())
-            .setFirstLabel(label.getLabel())
-            .setTimeMillis(draft.timeMillis)
-            .build());
   }
 
   private void finishImport(ImportStep.Finish finish) {

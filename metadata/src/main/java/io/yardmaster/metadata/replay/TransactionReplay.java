@@ -56,16 +56,13 @@ record TransactionReplay(Draft draft) {
     if (refusal.isPresent()) {
       return toOutcome(markAborted(status, refusal.get()), takenLabels);
     }
-    draft.writeHistory(
-        history ->
-            commit
-                .getLabelsList()
-                .forEach(label -> history.putLabel(databaseId, label, commit.getTxnId())));
-    return toOutcome(
+    TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
-            : markCommitted(status, commit.getStaged()),
-        List.of());
+            : markCommitted(status, commit.getStaged());
+    draft.writeHistory(
+        history -> commit.getLabelsList().forEach(label -> history.putLabel(label, accepted)));
+    return toOutcome(accepted, List.of());
   }
 
   Outcome commitPrecommitted(CommitPrecommitted record) {

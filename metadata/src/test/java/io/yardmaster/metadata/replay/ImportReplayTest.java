@@ -1,6 +1,7 @@
 package io.yardmaster.metadata.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
@@ -27,11 +28,14 @@ class ImportReplayTest extends ReplayTestBase {
   private MetadataImage exportedImage;
   private List<ByteString> chunks;
   private long committedTxnId;
+  private long precommittedTxnId;
   private long clusterId = 1;
 
   @BeforeEach
   void switchToEmptyJournal() throws IOException {
     committedTxnId = commit(newCommit("committed", 1, 2, 3)).getTxnId();
+    precommittedTxnId =
+        commit(newCommit("precommitted", 1, 2, 3).setPrecommitTimeoutMillis(1)).getTxnId();
     exportedImage = image;
     ByteString imageFile = ImageEncoder.serializeImage(image);
     chunks = List.of(imageFile.substring(0, 100), imageFile.substring(100));
@@ -71,6 +75,25 @@ class ImportReplayTest extends ReplayTestBase {
     assertThat(getHistory(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.COMMITTED, TransactionState.VISIBLE);
+  }
+
+  @Test
+  void exportsImportedLabelsUnlessTheirTransactionAborts() {
+    importLabel("old", 77);
+    importLabel("old", 77);
+    importLabel("precommitted", precommittedTxnId);
+    importChunks();
+    finishImport();
+    History historyBeforeAbort = getHistory(image);
+
+    abort(precommittedTxnId);
+
+    assertThat(historyBeforeAbort.streamLabelsAfter(databaseId, ""))
+        .extracting(ExportedLabel::getLabel, ExportedLabel::getTableId)
+        .containsExactly(tuple("old", tableId), tuple("precommitted", tableId));
+    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+        .extracting(ExportedLabel::getLabel)
+        .containsExactly("old");
   }
 
   @Test
@@ -136,8 +159,10 @@ class ImportReplayTest extends ReplayTestBase {
     step.getLabelsBuilder()
         .addLabelsBuilder()
         .setDatabaseId(databaseId)
+        .setTableId(tableId)
         .setLabel(label)
-        .setTxnId(txnId);
+        .setTxnId(txnId)
+        .setCommitted(txnId != precommittedTxnId);
     return applyStep("manifest", step);
   }
 
