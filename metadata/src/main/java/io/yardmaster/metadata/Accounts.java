@@ -6,6 +6,9 @@ import org.pcollections.TreePMap;
 
 /** Users and roles by name. The built-in root user is stored only once it has been changed. */
 public record Accounts(PSortedMap<String, Account> users, PSortedMap<String, Account> roles) {
+  /** A built-in role, which is never stored. */
+  public static final String ADMIN_ROLE = "admin";
+
   static final Accounts EMPTY = new Accounts(TreePMap.empty(), TreePMap.empty());
 
   public Accounts withAccount(Account account) {

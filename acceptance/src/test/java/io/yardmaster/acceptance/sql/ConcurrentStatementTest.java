@@ -106,6 +106,18 @@ class ConcurrentStatementTest {
     }
   }
 
+  @Test
+  void createsUserIfNotExistsOnAllCoordinatorsAtOnce() throws Exception {
+    String sql = "CREATE USER IF NOT EXISTS %s IDENTIFIED BY 'secret'".formatted(database.name());
+    List<Future<?>> clients = new ArrayList<>();
+    for (int index = 0; index < 9; index++) {
+      clients.add(repeatStatement(index % 3, 1, sql));
+    }
+
+    assertThat(clients)
+        .allSatisfy(client -> assertThat(client).succeedsWithin(Duration.ofMinutes(1)));
+  }
+
   /** Each INSERT writes partition 0, which has rows, and one that has never had any. */
   @ParameterizedTest
   @ValueSource(

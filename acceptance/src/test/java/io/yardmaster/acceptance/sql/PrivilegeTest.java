@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -198,6 +199,15 @@ class PrivilegeTest {
   }
 
   /** Compares the two lists with the grammar, so that a new statement cannot be overlooked. */
+  @Test
+  void grantsAndRevokesTheBuiltInRole() throws SQLException {
+    executeSql(root, "GRANT 'admin' TO " + userName);
+    assertThat(executeSql(user, "SHOW BACKENDS")).isNotEmpty();
+
+    executeSql(root, "REVOKE 'admin' FROM " + userName);
+    assertThatThrownBy(() -> executeSql(user, "SHOW BACKENDS")).hasMessageContaining("ADMIN_PRIV");
+  }
+
   private static Set<Class<?>> findUntestedStatementKinds() {
     Set<Class<?>> kinds =
         Stream.of(SqlParser.class.getDeclaredClasses())

@@ -27,7 +27,7 @@ record AccountReplay(Draft draft) {
     if (command.hasAccount()) {
       for (String roleName : account.getRoleNamesList()) {
         require(
-            accounts.roles().containsKey(roleName),
+            roleName.equals(Accounts.ADMIN_ROLE) || accounts.roles().containsKey(roleName),
             ErrorCode.OBJECT_NOT_FOUND,
             "Unknown role '%s'",
             roleName);

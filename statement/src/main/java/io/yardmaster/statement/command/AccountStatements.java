@@ -130,9 +130,10 @@ public final class AccountStatements {
     Optional<Account> existing =
         account.getRole() ? accounts.findRole(name) : accounts.findUser(name);
     if (existing.isEmpty()) {
-      context.executeCommand(
-          Command.newBuilder()
-              .setChangeAccount(Command.ChangeAccount.newBuilder().setAccount(account)));
+      Errors.ignoreErrorsIf(
+          ifNotExists,
+          () -> executeChange(Command.ChangeAccount.newBuilder().setAccount(account)),
+          ErrorCode.OBJECT_EXISTS);
     } else if (!existing.get().getHost().equals(account.getHost())) {
       throw createUnsupportedError(
           "A second host for user '%s'@'%s'".formatted(name, existing.get().getHost()));
@@ -155,10 +156,7 @@ public final class AccountStatements {
                   ? account.getGrantsList()
                   : accounts.getEffectiveGrants(account.getName()))
               .forEach(this::checkGrantable);
-          context.executeCommand(
-              Command.newBuilder()
-                  .setChangeAccount(
-                      Command.ChangeAccount.newBuilder().setExpectedAccount(account)));
+          executeChange(Command.ChangeAccount.newBuilder().setExpectedAccount(account));
         },
         ErrorCode.OBJECT_NOT_FOUND);
   }
@@ -223,6 +221,10 @@ public final class AccountStatements {
     if (current.getRole() || accounts.accounts().users().containsKey(current.getName())) {
       change.setExpectedAccount(current); // Otherwise it is root, which was not stored yet.
     }
+    executeChange(change);
+  }
+
+  private void executeChange(Command.ChangeAccount.Builder change) {
     context.executeCommand(Command.newBuilder().setChangeAccount(change));
   }
 

@@ -17,7 +17,7 @@ import java.util.Optional;
 /** The stored users and roles of one image, together with the built-in ones. */
 public record AccountDirectory(Accounts accounts) {
   public static final String ROOT_USER = "root";
-  public static final String ADMIN_ROLE = "admin";
+  public static final String ADMIN_ROLE = Accounts.ADMIN_ROLE;
   public static final String ANY_HOST = "%";
 
   private static final Grant ADMIN_GRANT = createGlobalGrant(Privilege.ADMIN_PRIV);
