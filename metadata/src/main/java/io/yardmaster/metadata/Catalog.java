@@ -87,8 +87,28 @@ public record Catalog(
     return database.tableIds().values().stream().map(id -> requireNonNull(tables.get(id))).toList();
   }
 
-  public Catalog withDatabaseIds(PSortedMap<String, Long> newDatabaseIds) {
-    return new Catalog(newDatabaseIds, databases, tables, recycleBin);
+  /** Stores {@code database} and gives it its name, or throws {@code DATABASE_EXISTS}. */
+  public Catalog linkDatabase(Database database) {
+    if (databaseIds.containsKey(database.name())) {
+      throw new YardmasterException(
+          ErrorCode.DATABASE_EXISTS, "Database '%s' already exists".formatted(database.name()));
+    }
+    return new Catalog(
+            databaseIds.plus(database.name(), database.id()), databases, tables, recycleBin)
+        .withDatabase(database);
+  }
+
+  public Catalog unlinkDatabase(Database database) {
+    return new Catalog(databaseIds.minus(database.name()), databases, tables, recycleBin);
+  }
+
+  /** Stores {@code table} and gives it its name, or throws {@code TABLE_EXISTS}. */
+  public Catalog linkTable(Table table) {
+    return withTable(table).withDatabase(getDatabaseOf(table).withTable(table));
+  }
+
+  public Catalog unlinkTable(Table table) {
+    return withDatabase(getDatabaseOf(table).withoutTable(table.name()));
   }
 
   public Catalog withDatabase(Database database) {
@@ -99,8 +119,12 @@ public record Catalog(
     return new Catalog(databaseIds, databases, tables.plus(table.id(), table), recycleBin);
   }
 
-  public Catalog withRecycleBin(PSortedMap<Long, RecycledObject> newRecycleBin) {
-    return new Catalog(databaseIds, databases, tables, newRecycleBin);
+  public Catalog addToRecycleBin(RecycledObject object) {
+    return new Catalog(databaseIds, databases, tables, recycleBin.plus(object.getId(), object));
+  }
+
+  public Catalog removeFromRecycleBin(long id) {
+    return new Catalog(databaseIds, databases, tables, recycleBin.minus(id));
   }
 
   /** Removes an object that has already lost its name. Ids are unique across kinds. */

@@ -1,5 +1,7 @@
 package io.yardmaster.metadata;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -18,11 +20,29 @@ public record Database(
     return new Database(id, newName, tableIds, views);
   }
 
-  public Database withTableIds(PSortedMap<String, Long> newTableIds) {
-    return new Database(id, name, newTableIds, views);
+  /** Adds {@code view}, or throws {@code TABLE_EXISTS}. */
+  public Database withView(ViewDefinition view) {
+    checkNameIsFree(view.getName());
+    return new Database(id, name, tableIds, views.plus(view.getName(), view));
   }
 
-  public Database withViews(PSortedMap<String, ViewDefinition> newViews) {
-    return new Database(id, name, tableIds, newViews);
+  public Database withoutView(String viewName) {
+    return new Database(id, name, tableIds, views.minus(viewName));
+  }
+
+  Database withTable(Table table) {
+    checkNameIsFree(table.name());
+    return new Database(id, name, tableIds.plus(table.name(), table.id()), views);
+  }
+
+  Database withoutTable(String tableName) {
+    return new Database(id, name, tableIds.minus(tableName), views);
+  }
+
+  private void checkNameIsFree(String newName) {
+    if (tableIds.containsKey(newName) || views.containsKey(newName)) {
+      throw new YardmasterException(
+          ErrorCode.TABLE_EXISTS, "Table '%s.%s' already exists".formatted(name, newName));
+    }
   }
 }

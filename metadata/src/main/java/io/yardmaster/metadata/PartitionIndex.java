@@ -78,8 +78,12 @@ public final class PartitionIndex {
         .map(Map.Entry::getValue);
   }
 
-  /** Returns a partition that has a key in common with {@code definition}. */
-  public Optional<Entry> findOverlapping(PartitionDefinition definition) {
+  /** Returns a partition that has the name or a key of {@code definition}. */
+  public Optional<Entry> findConflicting(PartitionDefinition definition) {
+    return findByName(definition.getName()).or(() -> findOverlapping(definition));
+  }
+
+  private Optional<Entry> findOverlapping(PartitionDefinition definition) {
     if (definition.getListKeysCount() > 0) {
       return definition.getListKeysList().stream()
           .flatMap(key -> findByKey(key).stream())

@@ -25,6 +25,7 @@ import io.yardmaster.statement.command.AccountStatements;
 import io.yardmaster.statement.command.AlterTableStatement;
 import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.command.ClusterStatements;
+import io.yardmaster.statement.command.CreateViewStatement;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.read.ReadStatements;
 import io.yardmaster.statement.security.CredentialCodec;
@@ -151,7 +152,7 @@ final class StatementDispatcher {
           new CatalogStatements(context).executeStatement(catalog);
       case CreateTableStatementContext create -> new CatalogStatements(context).createTable(create);
       case CreateViewStatementContext create ->
-          new CatalogStatements(context).createView(create, queries);
+          new CreateViewStatement(context, queries).createView(create);
       case AlterTableStatementContext alter ->
           new AlterTableStatement(alter, context).applyChanges(parser);
       case AccountStatementContext account ->

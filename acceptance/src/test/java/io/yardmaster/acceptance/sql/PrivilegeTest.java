@@ -1,9 +1,9 @@
 package io.yardmaster.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.yardmaster.acceptance.sql.TestDatabase.assertFailsWith;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import io.yardmaster.sql.SqlText;

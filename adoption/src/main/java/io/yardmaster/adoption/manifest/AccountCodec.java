@@ -16,11 +16,9 @@ import io.yardmaster.statement.support.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /** Converts users and roles from and to manifest lines. */
 final class AccountCodec {
-  private static final Pattern NATIVE_PASSWORD_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
 
   private AccountCodec() {}
 
@@ -55,7 +53,7 @@ final class AccountCodec {
         .forEach((scheme, verifier) -> user.putCredentials(scheme, ByteString.copyFrom(verifier)));
     if (!line.passwordHash().isEmpty()) {
       checkValid(
-          NATIVE_PASSWORD_HASH.matcher(line.passwordHash()).matches(),
+          CredentialCodec.NATIVE_HASH.matcher(line.passwordHash()).matches(),
           "Invalid password_hash of user '%s': expected * and 40 hexadecimal digits",
           line.name());
       user.putCredentials(

@@ -148,20 +148,18 @@ final class ManifestDecoder {
 
   private void addDatabase(DatabaseLine line) {
     String name = TableName.checkNewName(line.name());
-    catalog = catalog.withDatabase(new Database(line.id(), name));
+    checkValid(!TableName.isInformationSchema(name), "Database '%s' already exists", name);
     addObject(RecycledObject.Kind.DATABASE, line.id(), line.dropTimeMillis());
-    if (line.dropTimeMillis() == 0) {
-      checkValid(
-          catalog.findDatabase(name).isEmpty() && !TableName.isInformationSchema(name),
-          "Database '%s' already exists",
-          name);
-      catalog = catalog.withDatabaseIds(catalog.databaseIds().plus(name, line.id()));
-    }
+    Database database = new Database(line.id(), name);
+    catalog =
+        line.dropTimeMillis() == 0
+            ? catalog.linkDatabase(database)
+            : catalog.withDatabase(database);
   }
 
   private void addView(ViewLine line) {
     Database database = getReferenced(catalog.databases(), "database_id", line.databaseId());
-    checkNameIsFree(database, TableName.checkNewName(line.name()));
+    TableName.checkNewName(line.name());
     checkValid(!line.query().isBlank(), "View '%s' has no query", line.name());
     ViewDefinition view =
         ViewDefinition.newBuilder()
@@ -171,20 +169,14 @@ final class ManifestDecoder {
             .addAllColumnNames(line.columns())
             .setComment(line.comment())
             .build();
-    catalog = catalog.withDatabase(database.withViews(database.views().plus(line.name(), view)));
+    catalog = catalog.withDatabase(database.withView(view));
   }
 
   private void addTable(TableLine line) {
-    Database database = getReferenced(catalog.databases(), "database_id", line.databaseId());
+    getReferenced(catalog.databases(), "database_id", line.databaseId());
     Table table = ddlDecoder.decodeTable(line);
-    catalog = catalog.withTable(table);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
-    if (line.dropTimeMillis() == 0) {
-      checkNameIsFree(database, table.name());
-      catalog =
-          catalog.withDatabase(
-              database.withTableIds(database.tableIds().plus(table.name(), table.id())));
-    }
+    catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);
   }
 
   private void addPartition(PartitionLine line) {
@@ -203,10 +195,7 @@ final class ManifestDecoder {
     if (line.dropTimeMillis() == 0) {
       PartitionIndex index = table.partitions();
       Optional<String> conflictingName =
-          index
-              .findByName(line.name())
-              .or(() -> index.findOverlapping(definition))
-              .map(PartitionIndex.Entry::name);
+          index.findConflicting(definition).map(PartitionIndex.Entry::name);
       checkValid(
           conflictingName.isEmpty(),
           "Partition '%s' has the name or a key of partition '%s'",
@@ -265,7 +254,7 @@ final class ManifestDecoder {
               // In the order of their times, and before every drop in the new journal.
               .setDropIndex(Long.MIN_VALUE + dropTimeMillis)
               .build();
-      catalog = catalog.withRecycleBin(catalog.recycleBin().plus(id, object));
+      catalog = catalog.addToRecycleBin(object);
     }
   }
 
@@ -277,13 +266,5 @@ final class ManifestDecoder {
   /** Lines that an operator has added to a backup have ids above its header's. */
   private void raiseNextId(long id) {
     nextId = Math.max(nextId, checkId("id", id) + 1);
-  }
-
-  private static void checkNameIsFree(Database database, String name) {
-    checkValid(
-        !database.tableIds().containsKey(name) && !database.views().containsKey(name),
-        "Table '%s.%s' already exists",
-        database.name(),
-        name);
   }
 }

@@ -147,10 +147,7 @@ public record DynamicPartitioning(
     PartitionIndex existing = table.partitions();
     List<PartitionDefinition> missing =
         listRequiredPartitions(now).stream()
-            .filter(
-                partition ->
-                    existing.findByName(partition.getName()).isEmpty()
-                        && existing.findOverlapping(partition).isEmpty())
+            .filter(partition -> existing.findConflicting(partition).isEmpty())
             .toList();
     if (!missing.isEmpty()) {
       commands.add(

@@ -3,7 +3,6 @@ package io.yardmaster.metadata.replay;
 import static io.yardmaster.metadata.replay.Draft.require;
 
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
@@ -12,18 +11,21 @@ import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
 import java.util.List;
 
-/** Creates, alters and renames databases, tables and views. To link an object gives it its name. */
+/** Creates, alters and renames databases, tables and views. */
 record CatalogReplay(Draft draft) {
   long createDatabase(Command.CreateDatabase command) {
     Database database = new Database(draft.allocateIds(1), command.getName());
-    linkDatabase(database);
+    draft.catalog = draft.catalog.linkDatabase(database);
     return database.id();
   }
 
   void renameDatabase(Command.RenameDatabase command) {
     Database database = draft.catalog.getDatabase(command.getName());
-    unlinkDatabase(database);
-    linkDatabase(database.withName(command.getNewName()));
+    draft.catalog =
+        draft
+            .catalog
+            .unlinkDatabase(database)
+            .linkDatabase(database.withName(command.getNewName()));
   }
 
   long createTable(Command.CreateTable command, List<Placement> placements) {
@@ -35,7 +37,7 @@ record CatalogReplay(Draft draft) {
             command.getName(),
             command.getDefinition(),
             PartitionIndex.EMPTY);
-    linkTable(table);
+    draft.catalog = draft.catalog.linkTable(table);
     PartitionReplay partitions = new PartitionReplay(draft);
     Command.AddPartitions.Builder addition =
         Command.AddPartitions.newBuilder().setTableId(table.id());
@@ -68,16 +70,19 @@ record CatalogReplay(Draft draft) {
 
   void renameTable(Command.RenameTable command) {
     Table table = draft.catalog.getTable(command.getTableId());
-    unlinkTable(table);
-    linkTable(table.withName(command.getNewName()));
+    draft.catalog =
+        draft.catalog.unlinkTable(table).linkTable(table.withName(command.getNewName()));
   }
 
   void swapTables(Command.SwapTables command) {
     Table table = draft.catalog.getTable(command.getTableId());
     Table otherTable = draft.catalog.getTable(command.getOtherTableId());
-    unlinkTable(table);
-    unlinkTable(otherTable);
-    linkTable(otherTable.withName(table.name()));
+    draft.catalog =
+        draft
+            .catalog
+            .unlinkTable(table)
+            .unlinkTable(otherTable)
+            .linkTable(otherTable.withName(table.name()));
     if (command.getDropTable()) {
       require(
           table.id() != otherTable.id(),
@@ -87,18 +92,16 @@ record CatalogReplay(Draft draft) {
       new RecycleReplay(draft)
           .discardObject(RecycledObject.Kind.TABLE, table.id(), /* force= */ false);
     } else {
-      linkTable(table.withName(otherTable.name()));
+      draft.catalog = draft.catalog.linkTable(table.withName(otherTable.name()));
     }
   }
 
   void createView(Command.CreateView command) {
     Database database = draft.catalog.getDatabase(command.getDatabase());
-    String name = command.getView().getName();
-    checkNameIsFree(
-        command.getReplace() ? database.withViews(database.views().minus(name)) : database, name);
-    draft.catalog =
-        draft.catalog.withDatabase(
-            database.withViews(database.views().plus(name, command.getView())));
+    if (command.getReplace()) {
+      database = database.withoutView(command.getView().getName());
+    }
+    draft.catalog = draft.catalog.withDatabase(database.withView(command.getView()));
   }
 
   void dropView(Command.DropView command) {
@@ -109,51 +112,6 @@ record CatalogReplay(Draft draft) {
         "View '%s.%s' doesn't exist",
         database.name(),
         command.getName());
-    draft.catalog =
-        draft.catalog.withDatabase(database.withViews(database.views().minus(command.getName())));
-  }
-
-  void linkDatabase(Database database) {
-    Catalog catalog = draft.catalog;
-    require(
-        catalog.findDatabase(database.name()).isEmpty(),
-        ErrorCode.DATABASE_EXISTS,
-        "Database '%s' already exists",
-        database.name());
-    draft.catalog =
-        catalog
-            .withDatabase(database)
-            .withDatabaseIds(catalog.databaseIds().plus(database.name(), database.id()));
-  }
-
-  void unlinkDatabase(Database database) {
-    draft.catalog =
-        draft.catalog.withDatabaseIds(draft.catalog.databaseIds().minus(database.name()));
-  }
-
-  void linkTable(Table table) {
-    Database database = draft.catalog.getDatabaseOf(table);
-    checkNameIsFree(database, table.name());
-    draft.catalog =
-        draft
-            .catalog
-            .withTable(table)
-            .withDatabase(
-                database.withTableIds(database.tableIds().plus(table.name(), table.id())));
-  }
-
-  void unlinkTable(Table table) {
-    Database database = draft.catalog.getDatabaseOf(table);
-    draft.catalog =
-        draft.catalog.withDatabase(database.withTableIds(database.tableIds().minus(table.name())));
-  }
-
-  private static void checkNameIsFree(Database database, String name) {
-    require(
-        !database.tableIds().containsKey(name) && !database.views().containsKey(name),
-        ErrorCode.TABLE_EXISTS,
-        "Table '%s.%s' already exists",
-        database.name(),
-        name);
+    draft.catalog = draft.catalog.withDatabase(database.withoutView(command.getName()));
   }
 }

@@ -29,7 +29,7 @@ record PartitionReplay(Draft draft) {
     for (int index = 0; index < command.getPartitionsCount(); index++) {
       Table table = draft.catalog.getTable(command.getTableId());
       PartitionDefinition definition = resolveBounds(table, command.getPartitions(index));
-      if (!command.getSkipExisting() || findConflict(table, definition).isEmpty()) {
+      if (!command.getSkipExisting() || table.partitions().findConflicting(definition).isEmpty()) {
         createPartition(table.id(), definition, placements.get(index));
       }
     }
@@ -89,7 +89,15 @@ record PartitionReplay(Draft draft) {
   void linkPartition(Partition partition, String name) {
     Table table = draft.catalog.getTable(partition.tableId());
     PartitionDefinition definition = partition.definition().toBuilder().setName(name).build();
-    Optional<String> conflict = findConflict(table, definition);
+    Optional<String> conflict =
+        table
+            .partitions()
+            .findConflicting(definition)
+            .map(
+                other ->
+                    other.name().equals(name)
+                        ? "already exists"
+                        : "overlaps partition '%s'".formatted(other.name()));
     if (conflict.isPresent()) {
       throw new YardmasterException(
           ErrorCode.PARTITION_EXISTS,
@@ -110,19 +118,6 @@ record PartitionReplay(Draft draft) {
                 table
                     .partitions()
                     .minus(new PartitionIndex.Entry(partition.id(), partition.definition()))));
-  }
-
-  private static Optional<String> findConflict(Table table, PartitionDefinition definition) {
-    return table
-        .partitions()
-        .findByName(definition.getName())
-        .map(_ -> "already exists")
-        .or(
-            () ->
-                table
-                    .partitions()
-                    .findOverlapping(definition)
-                    .map(other -> "overlaps partition '%s'".formatted(other.name())));
   }
 
   /** Checks that the definition fits the table, and derives the lower bound of VALUES LESS THAN. */

@@ -29,12 +29,12 @@ import java.util.stream.Stream;
 record RecycleReplay(Draft draft) {
   void dropDatabase(Command.DropDatabase command) {
     Database database = draft.catalog.getDatabase(command.getName());
-    new CatalogReplay(draft).unlinkDatabase(database);
+    draft.catalog = draft.catalog.unlinkDatabase(database);
     discardObject(RecycledObject.Kind.DATABASE, database.id(), command.getForce());
   }
 
   void dropTable(Command.DropTable command) {
-    new CatalogReplay(draft).unlinkTable(draft.catalog.getTable(command.getTableId()));
+    draft.catalog = draft.catalog.unlinkTable(draft.catalog.getTable(command.getTableId()));
     discardObject(RecycledObject.Kind.TABLE, command.getTableId(), command.getForce());
   }
 
@@ -89,11 +89,11 @@ record RecycleReplay(Draft draft) {
                         "The recycle bin has no %s named '%s'"
                             .formatted(command.getKind(), command.getName())))
             .getId();
-    draft.catalog = catalog.withRecycleBin(catalog.recycleBin().minus(id));
+    draft.catalog = catalog.removeFromRecycleBin(id);
     String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
     switch (command.getKind()) {
-      case DATABASE -> new CatalogReplay(draft).linkDatabase(getDatabase(id).withName(name));
-      case TABLE -> new CatalogReplay(draft).linkTable(getTable(id).withName(name));
+      case DATABASE -> draft.catalog = draft.catalog.linkDatabase(getDatabase(id).withName(name));
+      case TABLE -> draft.catalog = draft.catalog.linkTable(getTable(id).withName(name));
       case PARTITION, UNRECOGNIZED -> recoverPartition(draft.getPartition(id), name);
     }
   }
@@ -118,7 +118,7 @@ record RecycleReplay(Draft draft) {
             .setDropTimeMillis(draft.timeMillis)
             .setDropIndex(draft.journalIndex)
             .build();
-    draft.catalog = draft.catalog.withRecycleBin(draft.catalog.recycleBin().plus(id, object));
+    draft.catalog = draft.catalog.addToRecycleBin(object);
   }
 
   /** Its commit can no longer be refused (S4), and would acknowledge rows that no query sees. */

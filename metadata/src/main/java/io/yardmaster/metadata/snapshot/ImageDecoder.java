@@ -81,12 +81,7 @@ public final class ImageDecoder {
       case ACCOUNT -> accounts = accounts.withAccount(entry.getAccount());
       case DATABASE -> addDatabase(entry.getDatabase());
       case TABLE -> addTable(entry.getTable());
-      case RECYCLED_OBJECT ->
-          catalog =
-              catalog.withRecycleBin(
-                  catalog
-                      .recycleBin()
-                      .plus(entry.getRecycledObject().getId(), entry.getRecycledObject()));
+      case RECYCLED_OBJECT -> catalog = catalog.addToRecycleBin(entry.getRecycledObject());
       case TRANSACTION ->
           transactions =
               transactions.plus(
@@ -106,12 +101,9 @@ public final class ImageDecoder {
   private void addDatabase(ImageEntry.DatabaseEntry entry) {
     Database database = new Database(entry.getId(), entry.getName());
     for (ViewDefinition view : entry.getViewsList()) {
-      database = database.withViews(database.views().plus(view.getName(), view));
+      database = database.withView(view);
     }
-    catalog = catalog.withDatabase(database);
-    if (!entry.getRecycled()) {
-      catalog = catalog.withDatabaseIds(catalog.databaseIds().plus(database.name(), database.id()));
-    }
+    catalog = entry.getRecycled() ? catalog.withDatabase(database) : catalog.linkDatabase(database);
   }
 
   private void addTable(ImageEntry.TableEntry entry) {
@@ -125,13 +117,7 @@ public final class ImageDecoder {
     Table table =
         new Table(
             entry.getId(), entry.getDatabaseId(), entry.getName(), entry.getDefinition(), index);
-    catalog = catalog.withTable(table);
-    if (!entry.getRecycled()) {
-      Database database = catalog.getDatabaseOf(table);
-      catalog =
-          catalog.withDatabase(
-              database.withTableIds(database.tableIds().plus(table.name(), table.id())));
-    }
+    catalog = entry.getRecycled() ? catalog.withTable(table) : catalog.linkTable(table);
   }
 
   private static Partition decodePartition(

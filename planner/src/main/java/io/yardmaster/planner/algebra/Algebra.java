@@ -4,6 +4,7 @@ import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConjunction;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.type.Types;
@@ -33,6 +34,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
@@ -175,7 +177,11 @@ public final class Algebra {
         calls);
   }
 
-  /** The inverse of {@link #createAggregate}. */
+  public static List<Expr> getGroupKeys(Aggregate aggregate) {
+    return Lists.transform(aggregate.getGroupSet().asList(), getColumns(aggregate.getInput())::get);
+  }
+
+  /** With {@link #getGroupKeys}, the inverse of {@link #createAggregate}. */
   public static List<AggregateExpression> getAggregates(Aggregate aggregate) {
     List<Expr> columns = getColumns(aggregate.getInput());
     return aggregate.getAggCallList().stream()
@@ -212,7 +218,15 @@ public final class Algebra {
         : OptionalLong.of(requireNonNull(((RexLiteral) count).getValueAs(Long.class)));
   }
 
-  public static List<SortExpression> getSortKeys(RelCollation collation, List<Expr> columns) {
+  public static boolean limitsRows(Sort sort) {
+    return sort.offset != null || sort.fetch != null;
+  }
+
+  public static List<SortExpression> getSortKeys(Sort sort) {
+    return getSortKeys(sort.getCollation(), getColumns(sort));
+  }
+
+  private static List<SortExpression> getSortKeys(RelCollation collation, List<Expr> columns) {
     return collation.getFieldCollations().stream()
         .map(
             key ->

@@ -8,7 +8,7 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.OuterColumns;
 import io.yardmaster.planner.expression.WindowExpression;
-import io.yardmaster.planner.optimizer.Decorrelator;
+import io.yardmaster.planner.subquery.Decorrelator;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.HashMap;

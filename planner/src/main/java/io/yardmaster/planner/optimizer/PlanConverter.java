@@ -65,9 +65,7 @@ final class PlanConverter {
       case Sort sort ->
           new LogicalPlan.Sort(
               convertNode(sort.getInput()),
-              convertSortKeys(
-                  Algebra.getSortKeys(sort.getCollation(), Algebra.getColumns(sort)),
-                  listColumns(sort)),
+              convertSortKeys(Algebra.getSortKeys(sort), listColumns(sort)),
               Algebra.getRowLimit(sort.offset).orElse(0),
               Algebra.getRowLimit(sort.fetch));
       case Union union ->

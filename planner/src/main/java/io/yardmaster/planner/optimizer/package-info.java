@@ -1,6 +1,4 @@
-/**
- * Rewrites relational algebra: decorrelation, predicate push-down, join order and column pruning.
- */
+/** Rewrites relational algebra: predicate push-down, join order and column pruning. */
 @NullMarked
 package io.yardmaster.planner.optimizer;
 

@@ -1,5 +1,8 @@
 package io.yardmaster.query.plan;
 
+import static io.yardmaster.planner.expression.Expressions.mapColumns;
+import static io.yardmaster.planner.expression.Expressions.referenceColumns;
+
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.plan.AggregateCall;
@@ -12,9 +15,7 @@ import io.yardmaster.query.pruning.ColumnUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ record EagerAggregation(
     if (dimensionSide == null || !isValid) {
       return null;
     }
-    List<Expr> inputs = project == null ? listColumns(join.types()) : project.expressions();
+    List<Expr> inputs = project == null ? referenceColumns(join.types()) : project.expressions();
     return dimensionSide == Side.RIGHT
         ? rewrite(aggregate, inputs, join)
         : rewriteSwapped(aggregate, inputs, join);
@@ -79,7 +80,7 @@ record EagerAggregation(
     return rewrite(
         aggregate,
         inputs.stream()
-            .map(input -> moveColumns(input, index -> (index + factWidth) % columnCount))
+            .map(input -> mapColumns(input, index -> (index + factWidth) % columnCount))
             .toList(),
         new Join(kind, join.right(), join.left(), keys, null, join.estimatedRowCount()));
   }
@@ -130,14 +131,14 @@ record EagerAggregation(
         SplitAggregate.split(new Aggregate(factProject, groupColumns, calls, keyCount));
     Join partialJoin = new Join(join.kind(), split.partial(), join.right(), keys, null, keyCount);
 
-    List<Expr> mergeColumns = new ArrayList<>(listColumns(split.partial().types()));
+    List<Expr> mergeColumns = new ArrayList<>(referenceColumns(split.partial().types()));
     int shift = mergeColumns.size() - factTypes.size();
     List<Integer> mergeGroups = new ArrayList<>(partialIndexes);
     for (int index = 0; index < groups.size(); index++) {
       if (partialIndexes.get(index) < 0) {
         mergeGroups.set(
             index,
-            addIfAbsent(mergeColumns, moveColumns(groups.get(index), column -> column + shift)));
+            addIfAbsent(mergeColumns, mapColumns(groups.get(index), column -> column + shift)));
       }
     }
     Project mergeProject = new Project(partialJoin, mergeColumns);
@@ -152,16 +153,5 @@ record EagerAggregation(
       list.add(element);
     }
     return list.indexOf(element);
-  }
-
-  private static List<Expr> listColumns(List<DataType> types) {
-    return IntStream.range(0, types.size())
-        .<Expr>mapToObj(index -> new ColumnReference(index, types.get(index)))
-        .toList();
-  }
-
-  private static Expr moveColumns(Expr expression, IntUnaryOperator columnMapping) {
-    return expression.replaceColumns(
-        column -> new ColumnReference(columnMapping.applyAsInt(column.index()), column.type()));
   }
 }

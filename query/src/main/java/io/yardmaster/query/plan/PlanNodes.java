@@ -2,7 +2,7 @@ package io.yardmaster.query.plan;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCodec;
-import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Column;
@@ -34,11 +34,7 @@ public final class PlanNodes {
   public static PlanNode.Scan.Builder encodeScan(List<Column> columns, List<Expr> conjuncts) {
     PlanNode.Scan.Builder scan = PlanNode.Scan.newBuilder().addAllColumns(columns);
     if (!conjuncts.isEmpty()) {
-      Expr predicate =
-          conjuncts.size() == 1
-              ? conjuncts.getFirst()
-              : new Expr.Call("and", Types.BOOLEAN, conjuncts);
-      scan.setPredicate(ExpressionCodec.encode(predicate));
+      scan.setPredicate(ExpressionCodec.encode(Expressions.createConjunction(conjuncts)));
     }
     return scan;
   }

@@ -65,12 +65,7 @@ public final class PlanPrinter {
     Table table = scan.table();
     List<String> columns =
         scan.scan().columns().stream()
-            .map(
-                column ->
-                    table
-                        .definition()
-                        .getColumns(table.getColumnIndex(column.getColumnId()))
-                        .getName())
+            .map(column -> table.getColumn(column.getColumnId()).getName())
             .toList();
     String text =
         "Scan %s partitions=%d/%d tablets=%d"

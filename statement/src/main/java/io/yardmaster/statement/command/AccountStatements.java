@@ -43,8 +43,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Users, roles and grants. Nobody can gain a privilege through these statements: passing one on, or
- * taking over an account, needs every privilege involved.
+ * Users, roles and grants. Against privilege escalation, granting a privilege requires having it,
+ * and dropping an account or changing its password requires all of its privileges.
  */
 public final class AccountStatements {
   private static final Pattern ACCOUNT_NAME =
@@ -61,7 +61,7 @@ public final class AccountStatements {
     this.accounts = AccountDirectory.of(context.getImage());
   }
 
-  /** A change replaces the whole account, so it starts again if another one has come between. */
+  /** A change replaces the whole account, so it is retried after a concurrent change. */
   public static void executeStatement(
       AccountStatementContext statement, StatementContext context, CredentialCodec codec) {
     for (int attempt = 1; ; attempt++) {
@@ -146,12 +146,12 @@ public final class AccountStatements {
     }
   }
 
-  private void dropAccount(Supplier<Account> lookUp, boolean ifExists) {
+  private void dropAccount(Supplier<Account> accountSupplier, boolean ifExists) {
     context.checkGlobalPrivilege(Privilege.GRANT_PRIV);
     Errors.ignoreErrorsIf(
         ifExists,
         () -> {
-          Account account = checkNotBuiltIn(lookUp.get());
+          Account account = checkNotBuiltIn(accountSupplier.get());
           (account.getRole()
                   ? account.getGrantsList()
                   : accounts.getEffectiveGrants(account.getName()))

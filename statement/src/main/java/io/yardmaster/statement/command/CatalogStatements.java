@@ -1,21 +1,15 @@
 package io.yardmaster.statement.command;
 
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
-import static io.yardmaster.sql.Syntax.getSourceText;
-import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
-import io.yardmaster.metadata.proto.ViewDefinition;
-import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
-import io.yardmaster.sql.grammar.SqlParser.CreateViewStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DropDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.DropTableContext;
 import io.yardmaster.sql.grammar.SqlParser.RecoverDatabaseContext;
@@ -25,18 +19,14 @@ import io.yardmaster.sql.grammar.SqlParser.RecoveryOptionsContext;
 import io.yardmaster.sql.grammar.SqlParser.RenameDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.TruncateTableContext;
 import io.yardmaster.statement.definition.TableDecoder;
-import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
-/** Creates, drops and recovers databases, tables and views. */
+/** Creates, drops and recovers databases and tables, and drops views. */
 public final class CatalogStatements {
   private final StatementContext context;
 
@@ -85,70 +75,12 @@ public final class CatalogStatements {
         ErrorCode.TABLE_EXISTS);
   }
 
-  public void createView(CreateViewStatementContext statement, QueryRunner queries) {
-    TableName name = context.resolveTableName(statement.qualifiedName());
-    context.checkPrivilege(
-        statement.alter == null ? Privilege.CREATE_PRIV : Privilege.ALTER_PRIV, name);
-    boolean exists =
-        context.getImage().catalog().getDatabase(name.database()).views().containsKey(name.table());
-    boolean replaces = exists && (statement.replace != null || statement.alter != null);
-    if (replaces) {
-      context.checkPrivilege(Privilege.ALTER_PRIV, name);
-    } else if (statement.alter != null) {
-      throw createError(ErrorCode.TABLE_NOT_FOUND, "View '%s' doesn't exist", name);
-    }
-    checkValid(context.getText().parameterCount() == 0, "View '%s' cannot have parameters", name);
-    ViewDefinition view =
-        ViewDefinition.newBuilder()
-            .setName(TableName.checkNewName(name.table()))
-            .setQueryText(getSourceText(statement.query()))
-            .setDefaultDatabase(context.findCurrentDatabase().orElse(name.database()))
-            .addAllColumnNames(
-                statement.viewColumn().stream()
-                    .map(column -> decodeIdentifier(column.identifier()))
-                    .toList())
-            .setComment(Clauses.decodeComment(statement.commentClause()))
-            .build();
-    // Planned as the user's own query, which checks SELECT_PRIV on its tables.
-    checkViewColumns(view, queries.planQuery(context, statement.query()).columns());
-    Errors.ignoreErrorsIf(
-        statement.ifNotExists() != null,
-        () ->
-            context.executeCommand(
-                Command.newBuilder()
-                    .setCreateView(
-                        Command.CreateView.newBuilder()
-                            .setDatabase(name.database())
-                            .setView(view)
-                            .setReplace(replaces))),
-        ErrorCode.TABLE_EXISTS);
-  }
-
   /** Grants follow names, so moving data to another name could otherwise expose it. */
   static void checkRenamePrivileges(StatementContext context, TableName name, TableName newName) {
     context.checkPrivilege(Privilege.ALTER_PRIV, name);
     context.checkPrivilege(Privilege.CREATE_PRIV, newName);
     if (!newName.equals(name)) {
       context.checkPrivilege(Privilege.SELECT_PRIV, name);
-    }
-  }
-
-  private static void checkViewColumns(ViewDefinition view, List<ResultColumn> columns) {
-    List<String> names =
-        view.getColumnNamesCount() > 0
-            ? view.getColumnNamesList()
-            : Lists.transform(columns, ResultColumn::name);
-    checkValid(
-        names.size() == columns.size(),
-        "View '%s' names %d columns, but its query has %d",
-        view.getName(),
-        names.size(),
-        columns.size());
-    Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (String name : names) {
-      if (!distinctNames.add(name)) {
-        throw createError(ErrorCode.COLUMN_EXISTS, "Duplicate column name '%s'", name);
-      }
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.metadata.proto.Command;
@@ -55,7 +56,8 @@ public final class ClusterStatements {
                           .addAllAddresses(resolveNodes(decommission.stringList()))
                           .setCancel(decommission.cancel != null)));
       default ->
-          context.getCluster().master().administer(createAdminRequest(statement).build()).join();
+          Futures.await(
+              context.getCluster().master().administer(createAdminRequest(statement).build()));
     }
   }
 

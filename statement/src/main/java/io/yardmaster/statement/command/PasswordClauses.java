@@ -2,6 +2,7 @@ package io.yardmaster.statement.command;
 
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeString;
+import static io.yardmaster.statement.security.CredentialCodec.NATIVE_HASH;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
 import com.google.protobuf.ByteString;
@@ -14,11 +15,9 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Turns the password clause of a statement into the credentials that are stored. */
 record PasswordClauses(CredentialCodec codec) {
-  private static final Pattern NATIVE_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
 
   Map<String, ByteString> encodePassword(PasswordClauseContext clause) {
     String text = decodeString(clause.stop);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** A replica with its place in the catalog. */
+/** A replica with its partition and tablet. */
 public record PlacedReplica(Partition partition, long tabletId, Replica replica) {
   /** Returns the replicas in partition and bucket order. */
   public static List<PlacedReplica> listReplicas(List<Partition> partitions) {

@@ -72,7 +72,7 @@ record ReplicaReport(PlacedReplica placement, boolean nodeAnswered, Optional<Rep
         .toList();
   }
 
-  @Nullable Number getFigure(Function<ReplicaInfo, Number> accessor) {
+  @Nullable Number findNumber(Function<ReplicaInfo, Number> accessor) {
     return info.map(accessor).orElse(null);
   }
 

@@ -113,15 +113,8 @@ public final class TransactionListing {
     return new Row(status.getFirstLabel(), status);
   }
 
-  /** An adopted label has no transaction record, so the label supplies what it knows. */
   private Row createRow(LabelStatus label) {
-    return new Row(
-        label.getLabel(),
-        metadata.getTransaction(label.getTxnId()).toBuilder()
-            .setTxnId(label.getTxnId())
-            .setState(label.getState())
-            .setDatabaseId(database.id())
-            .build());
+    return new Row(label.getLabel(), metadata.getTransaction(label.getTxnId()));
   }
 
   private boolean isVisible(Row row) {

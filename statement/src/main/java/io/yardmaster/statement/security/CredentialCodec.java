@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKeyFactory;
@@ -33,6 +34,9 @@ import javax.crypto.spec.SecretKeySpec;
 public final class CredentialCodec {
   /** The key of Doris's unsalted hash in an account that was read from a manifest. */
   public static final String IMPORTED_NATIVE_KEY = ScrambleScheme.NATIVE.getPluginName();
+
+  /** The text in which Doris and MySQL export a native verifier. */
+  public static final Pattern NATIVE_HASH = Pattern.compile("\\*\\p{XDigit}{40}");
 
   /**
    * The input is the native verifier, so that Doris's hashes can be salted without the password.

@@ -1,4 +1,4 @@
-package io.yardmaster.planner.optimizer;
+package io.yardmaster.planner.subquery;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.ExpressionConverter;

@@ -1,4 +1,4 @@
-package io.yardmaster.planner.optimizer;
+package io.yardmaster.planner.subquery;
 
 import static io.yardmaster.planner.expression.Expressions.concatLists;
 
@@ -143,8 +143,7 @@ final class DeterminismAnalyzer {
 
   private Causes analyzeAggregate(Aggregate aggregate) {
     Causes input = analyzeNode(aggregate.getInput());
-    List<Expr> inputColumns = Algebra.getColumns(aggregate.getInput());
-    List<Expr> keys = aggregate.getGroupSet().asList().stream().map(inputColumns::get).toList();
+    List<Expr> keys = Algebra.getGroupKeys(aggregate);
     List<Optional<String>> columns = new ArrayList<>();
     keys.forEach(key -> columns.add(input.findCause(List.of(key))));
     for (AggregateExpression call : Algebra.getAggregates(aggregate)) {
@@ -157,10 +156,10 @@ final class DeterminismAnalyzer {
   /** Whichever rows a LIMIT chooses, their number and their sort keys are the same. */
   private Causes analyzeSort(Sort sort) {
     Causes input = analyzeNode(sort.getInput());
-    if (sort.offset == null && sort.fetch == null) {
+    if (!Algebra.limitsRows(sort)) {
       return input;
     }
-    List<SortExpression> keys = Algebra.getSortKeys(sort.getCollation(), Algebra.getColumns(sort));
+    List<SortExpression> keys = Algebra.getSortKeys(sort);
     return input.retainKeys(
         getExpressions(keys), "a LIMIT whose ORDER BY omits a column that is used");
   }

@@ -1,4 +1,4 @@
-package io.yardmaster.planner.optimizer;
+package io.yardmaster.planner.subquery;
 
 import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.createCall;
@@ -34,8 +34,10 @@ public final class Decorrelator {
   private final Correlation correlation;
 
   /**
-   * An uncorrelated {@code node} that starts with the columns of a correlated one. Its rows that
-   * satisfy {@code predicates} for an outer row are the rows of the correlated one.
+   * The uncorrelated form of an operator.
+   *
+   * @param node starts with the operator's columns
+   * @param predicates select the rows of {@code node} that the operator has for one outer row
    */
   private record PulledUp(RelNode node, List<Expr> predicates) {}
 
@@ -57,14 +59,14 @@ public final class Decorrelator {
   }
 
   /**
-   * Returns the join of the outer query with {@code subquery}, whose columns may be followed by
-   * more.
+   * Returns the join of the outer query with {@code subquery}. Decorrelation may append columns to
+   * those of {@code subquery}.
    *
    * @param conjuncts refer to the columns of the outer query, then those of {@code subquery}
    */
   public RelNode joinSubquery(JoinRelType type, RelNode subquery, List<Expr> conjuncts) {
     PulledUp pulledUp = pullUp(subquery);
-    return join(type, pulledUp == null ? pushDownDomain(subquery) : pulledUp, conjuncts);
+    return joinOuter(type, pulledUp == null ? pushDownDomain(subquery) : pulledUp, conjuncts);
   }
 
   /**
@@ -85,7 +87,8 @@ public final class Decorrelator {
       PulledUp grouped = pullUpThroughAggregate(aggregate);
       List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
       return appendColumn(
-          join(JoinRelType.LEFT, grouped == null ? pushDownDomain(aggregate) : grouped, List.of()),
+          joinOuter(
+              JoinRelType.LEFT, grouped == null ? pushDownDomain(aggregate) : grouped, List.of()),
           value.replaceColumns(column -> results.get(column.index())));
     }
     RelNode joined = joinSubquery(JoinRelType.LEFT, subquery, List.of());
@@ -98,7 +101,7 @@ public final class Decorrelator {
         joined, concatLists(Algebra.getColumns(outer), List.of(resolved)));
   }
 
-  private RelNode join(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {
+  private RelNode joinOuter(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {
     PulledUp right = type == JoinRelType.LEFT_MARK ? makeTwoValued(subquery) : subquery;
     List<Expr> condition = new ArrayList<>(conjuncts);
     for (Expr predicate : right.predicates()) {
@@ -168,7 +171,7 @@ public final class Decorrelator {
             .toList());
   }
 
-  /** Equalities select whole groups once their inner values are group keys. */
+  /** Groups by the inner value of each equality too, so that the equality selects whole groups. */
   private @Nullable PulledUp pullUpThroughAggregate(Aggregate aggregate) {
     PulledUp input = pullUp(aggregate.getInput());
     if (input == null) {
@@ -188,8 +191,7 @@ public final class Decorrelator {
       keys.add(equality.innerValue());
     }
     int addedKeyCount = keys.size();
-    List<Expr> inputColumns = Algebra.getColumns(input.node());
-    aggregate.getGroupSet().forEach(index -> keys.add(inputColumns.get(index)));
+    keys.addAll(Algebra.getGroupKeys(aggregate));
     RelNode grouped = algebra.createAggregate(input.node(), keys, Algebra.getAggregates(aggregate));
     return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
   }

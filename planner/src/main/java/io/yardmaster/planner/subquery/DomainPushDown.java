@@ -1,10 +1,8 @@
-package io.yardmaster.planner.optimizer;
+package io.yardmaster.planner.subquery;
 
 import static io.yardmaster.planner.expression.Expressions.concatLists;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -21,7 +19,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
@@ -49,74 +46,10 @@ final class DomainPushDown {
     this.converter = algebra.getConverter();
     this.correlation = correlation;
     Map<Expr, Expr> outerColumns = correlation.getOuterColumns();
-    domain = createDomain(algebra, outer, List.copyOf(outerColumns.values()));
-    checkDeterministic(converter, domain);
+    domain = Domains.createDomain(algebra, outer, List.copyOf(outerColumns.values()));
     domainColumns = Algebra.getColumns(domain);
     Iterator<Expr> columns = domainColumns.iterator();
     outerColumns.keySet().forEach(key -> domainColumnsByPlaceholder.put(key, columns.next()));
-  }
-
-  /** An outer row whose value is absent from {@code domain} would get a wrong subquery result. */
-  private static void checkDeterministic(ExpressionConverter converter, RelNode domain) {
-    Optional<String> cause = DeterminismAnalyzer.findNondeterminism(converter, domain);
-    if (cause.isPresent()) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "This correlated subquery is not supported: it evaluates the outer query twice, and the"
-              + " outer values are nondeterministic because they depend on "
-              + cause.get());
-    }
-  }
-
-  /**
-   * Reads {@code values} below the joins with earlier subqueries. Otherwise each subquery would
-   * double the size of the plan.
-   */
-  private static RelNode createDomain(Algebra algebra, RelNode source, List<Expr> values) {
-    if (source instanceof Project project && !project.containsOver()) {
-      List<Expr> columns = algebra.getConverter().toEngine(project.getProjects());
-      List<Expr> inputs =
-          values.stream()
-              .map(value -> value.replaceColumns(column -> columns.get(column.index())))
-              .toList();
-      if (inputs.stream().allMatch(ColumnReference.class::isInstance)) {
-        return createDomain(algebra, project.getInput(), inputs);
-      }
-    }
-    if (source instanceof Join join
-        && join.getJoinType() != JoinRelType.INNER
-        && !join.getJoinType().generatesNullsOnLeft()
-        && Algebra.getColumns(join.getLeft()).containsAll(values)) {
-      return createDomain(algebra, join.getLeft(), values);
-    }
-    return algebra.createAggregate(removeLimits(source), values, List.of());
-  }
-
-  /**
-   * The domain evaluates the outer query a second time, and a LIMIT may then choose other rows. A
-   * domain without the limit has the values of every choice, and surplus values do no harm.
-   */
-  private static RelNode removeLimits(RelNode node) {
-    List<RelNode> inputs = new ArrayList<>(node.getInputs());
-    switch (node) {
-      case Sort sort -> {
-        return removeLimits(sort.getInput());
-      }
-      case Join join -> {
-        JoinRelType type = join.getJoinType();
-        if (!type.generatesNullsOnLeft()) {
-          inputs.set(0, removeLimits(join.getLeft()));
-        }
-        if (type == JoinRelType.INNER || type == JoinRelType.RIGHT || type == JoinRelType.SEMI) {
-          inputs.set(1, removeLimits(join.getRight()));
-        }
-      }
-      // More input rows would change the values that these two compute.
-      case Project project when project.containsOver() -> {}
-      case Aggregate aggregate when !aggregate.getAggCallList().isEmpty() -> {}
-      default -> inputs.replaceAll(DomainPushDown::removeLimits);
-    }
-    return inputs.equals(node.getInputs()) ? node : node.copy(node.getTraitSet(), inputs);
   }
 
   /** Returns each domain value followed by each row that {@code node} has for that value. */
@@ -128,7 +61,7 @@ final class DomainPushDown {
       case Filter filter ->
           algebra.createFilter(
               pushInto(filter.getInput()),
-              List.of(rewriteNode(converter.toEngine(filter.getCondition()))));
+              List.of(rewriteExpression(converter.toEngine(filter.getCondition()))));
       case Project project -> pushIntoProject(project);
       case Aggregate aggregate -> pushIntoAggregate(aggregate);
       case Sort sort -> pushIntoSort(sort);
@@ -156,8 +89,7 @@ final class DomainPushDown {
   }
 
   private RelNode pushIntoAggregate(Aggregate aggregate) {
-    List<Expr> inputColumns = Algebra.getColumns(aggregate.getInput());
-    List<Expr> keys = aggregate.getGroupSet().asList().stream().map(inputColumns::get).toList();
+    List<Expr> keys = Algebra.getGroupKeys(aggregate);
     List<AggregateExpression> calls = new ArrayList<>();
     for (AggregateExpression call : Algebra.getAggregates(aggregate)) {
       calls.add(
@@ -200,10 +132,10 @@ final class DomainPushDown {
 
   private RelNode pushIntoSort(Sort sort) {
     RelNode input = pushInto(sort.getInput());
-    if (sort.offset == null && sort.fetch == null) {
+    if (!Algebra.limitsRows(sort)) {
       return input;
     }
-    List<SortExpression> keys = Algebra.getSortKeys(sort.getCollation(), Algebra.getColumns(sort));
+    List<SortExpression> keys = Algebra.getSortKeys(sort);
     RelNode numbered = algebra.appendRowNumber(input, domainColumns, rewriteSortKeys(keys));
     Expr offset = new Constant(Types.BIGINT, Algebra.getRowLimit(sort.offset).orElse(0));
     Expr limit = new Constant(Types.BIGINT, Algebra.getRowLimit(sort.fetch).orElse(Long.MAX_VALUE));
@@ -219,7 +151,7 @@ final class DomainPushDown {
   private RelNode pushIntoJoin(Join join) {
     JoinRelType type = join.getJoinType();
     RelNode left = pushInto(join.getLeft());
-    Expr condition = rewriteNode(converter.toEngine(join.getCondition()));
+    Expr condition = rewriteExpression(converter.toEngine(join.getCondition()));
     if (!correlation.isUsedBy(join.getRight()) && !type.generatesNullsOnLeft()) {
       return algebra.createJoin(type, left, join.getRight(), List.of(condition));
     }
@@ -248,15 +180,15 @@ final class DomainPushDown {
   }
 
   private List<SortExpression> rewriteSortKeys(List<SortExpression> keys) {
-    return keys.stream().map(key -> key.mapExpression(this::rewriteNode)).toList();
+    return keys.stream().map(key -> key.mapExpression(this::rewriteExpression)).toList();
   }
 
   private List<Expr> rewriteAll(List<Expr> expressions) {
-    return expressions.stream().map(this::rewriteNode).toList();
+    return expressions.stream().map(this::rewriteExpression).toList();
   }
 
   /** Adapts {@code expression} to an input that now starts with the domain's columns. */
-  private Expr rewriteNode(Expr expression) {
+  private Expr rewriteExpression(Expr expression) {
     return Expressions.replaceParts(
         Expressions.shiftColumns(expression, domainColumns.size()), domainColumnsByPlaceholder);
   }
