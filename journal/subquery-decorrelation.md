@@ -26,7 +26,7 @@ take TPC-H Q21 from 6 scans to 19.
 
 ## Decision
 
-We decorrelate while binding, innermost subquery first, in two classes.
+We decorrelate while binding, innermost subquery first, in the package `planner.subquery`.
 
 1. `Decorrelator` pulls correlated predicates up into the join condition, through filters and projections, and through
    aggregates if they are equalities. This covers all of TPC-H, and Q21 keeps its 6 scans.
@@ -49,6 +49,10 @@ or a floating-point sum. The subquery could then miss an outer row, which is a s
 Its first version refused 9 of 1,002 generated queries, all deterministic. A correlated `ORDER BY 1 LIMIT 1` becomes a
 `ROW_NUMBER` whose ties affect only unused columns, and a selected sort key was computed again from its operands. With both
 handled, it refuses none of the first 4,002.
+
+We assumed that surplus values in the domain do no harm. A review found that they do: the check for several rows of a scalar
+subquery ran for each of them, so a valid query failed if a `LIMIT` or a semi join had removed the offending outer row. The check
+now runs above the join with the outer query. It is still too early in a scalar subquery that lies inside another subquery.
 
 ## The reference can be wrong too
 

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the image and the labels at one journal index, in pages. Every coordinator answers, so an
- * export costs the master nothing and works without one. Callers are on the peer port, and so have
- * proved the cluster secret. Only the latest export is pinned, and only while it is being read.
- * Thread-safe.
+ * export works without a master. On the master, its pages alternate with the reports on the
+ * background executor. Callers are on the peer port, and so have proved the cluster secret. Only
+ * the latest export is pinned, and only while it is being read. Thread-safe.
  */
 public final class ExportService {
   public static final RpcMethod<BeginExportRequest, BeginExportReply> BEGIN =
