@@ -34,7 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PacketTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final int ERROR_HEADER = 0xFF;
-  private static final int LATIN1_COLLATION = 8;
+  private static final int LATIN1_COLLATION = 47;
+  private static final int C_LOCALE_COLLATION = 8;
   private static final int GBK_COLLATION = 28;
   private static final byte[] QUIT = {0x01};
 
@@ -158,6 +159,22 @@ class PacketTest {
   @ValueSource(strings = {"\003SET NAMES utf8mb4; SELECT '\303\251'", "\003SELECT _utf8'\303\251'"})
   void refusesTwoCharacterSetsInOneCommand(String command) throws IOException {
     assertThat(exchangeInLatin1(command).getLast()).contains("character_set_client=latin1");
+  }
+
+  @Test
+  void acceptsOnlyAsciiFromAClientWithoutALocaleUntilSetNames() throws IOException {
+    byte[] query = "\003SELECT length('é')".getBytes(UTF_8);
+
+    List<byte[]> responses =
+        exchangePackets(
+            List.of(
+                createLogin(C_LOCALE_COLLATION),
+                query,
+                "\003SET NAMES utf8mb4".getBytes(UTF_8),
+                query));
+
+    assertThat(responses.get(1)).asString(UTF_8).contains("not valid ascii");
+    assertThat(responses).contains("\0012".getBytes(UTF_8));
   }
 
   @Test

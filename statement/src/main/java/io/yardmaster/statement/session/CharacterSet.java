@@ -39,9 +39,12 @@ public enum CharacterSet {
     }
     return switch (id) {
       case 0, 33, 45, 46, 63, 76, 83 -> UTF8MB4;
-      case 5, 8, 15, 31, 47, 48, 49, 94 -> LATIN1;
+      case 5, 15, 31, 47, 48, 49, 94 -> LATIN1;
       case 4, 80 -> CP850;
-      case 11, 65 -> ASCII;
+      // 8 is latin1's default, which mysql also announces under LANG=C, whatever its input's
+      // encoding.
+      // So such a client gets the common subset until it sends SET NAMES.
+      case 8, 11, 65 -> ASCII;
       default ->
           throw createError(
               ErrorCode.NOT_SUPPORTED,
@@ -82,7 +85,7 @@ public enum CharacterSet {
     } catch (CharacterCodingException _) {
       throw createError(
           ErrorCode.INVALID_DATA,
-          "The text is not valid %s; set the character set that the client uses",
+          "The text is not valid %s; declare the client's character set with SET NAMES",
           getSqlName());
     }
   }
@@ -94,7 +97,7 @@ public enum CharacterSet {
     } catch (CharacterCodingException _) {
       throw createError(
           ErrorCode.INVALID_DATA,
-          "A value cannot be encoded in character_set_results=%s; use utf8mb4",
+          "A value cannot be encoded in character_set_results=%s; use SET NAMES utf8mb4",
           getSqlName());
     }
   }
