@@ -24,7 +24,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 ## Journal and master
 
 - [The Raft library, and what it took to trust it](raft-library.md)
-- [What we assumed of SOFAJRaft, RocksDB and Netty](library-assumptions.md)
+- [What we assumed of SOFAJRaft, RocksDB, Netty and the MySQL protocol](library-assumptions.md)
 - [Where the time of a failover goes](failover-time.md)
 - [A coordinator that returns, and one that leaves](coordinator-restart.md)
 - [Transport: length-prefixed frames, and one connection per traffic class](transport.md)

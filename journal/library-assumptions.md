@@ -1,8 +1,8 @@
-# What we assumed of SOFAJRaft, RocksDB and Netty
+# What we assumed of SOFAJRaft, RocksDB, Netty and the MySQL protocol
 
 ## Problem
 
-The simulator replaces all three with models, and killing a process keeps the page cache. So no test showed what a power loss
+The simulator replaces the three libraries with models, and killing a process keeps the page cache. So no test showed what a power loss
 leaves on a disk, or what a vanished machine leaves in a socket. `consensus`, `rpc` and the label index were read against the
 source of SOFAJRaft 1.4.1. RocksDB's recovery modes were checked by experiment on its files. Of Netty 4.2.21, only parts of
 the channel, pipeline and event loop were read.
@@ -59,3 +59,40 @@ old contents instead of zeros, such as ext4 with `data=writeback`, makes a torn 
   entries, their labels look used.
 - The Raft I/O thread takes the node's lock, which is held during the fsync of a new term.
 - A connection to a dropped node stays open until the node stops.
+
+## The client ports
+
+The MySQL codec had been reviewed only from memory. One script sent the same raw packets to MySQL 9.6.0 and to a coordinator, and
+the responses were compared. The code was also read against the matching parts of Connector/J 9.7.0, MariaDB Connector/J 3.5.3,
+mysql2 3.27.0, PyMySQL and go-sql-driver, and of Netty 4.2.21's HTTP codec and NIO transport. The sources of `netty-handler` were
+not available, so the use of `SslHandler` is covered only by tests.
+
+| We assumed | In fact | Consequence | Test |
+|---|---|---|---|
+| The collation in a handshake or `COM_CHANGE_USER` can be ignored. | It sets the encoding in both directions, except for `BLOB` parameters. | Wrong text; see [mysql-front-end.md](mysql-front-end.md#character-sets). | `PacketTest`, `CharacterSetTest` |
+| `COM_RESET_CONNECTION` restores the handshake's multi-statement flag. | MySQL keeps what `COM_SET_OPTION` set. | A pool's reset enabled what the client had disabled. | `PacketTest` |
+| An execution whose long data failed need not be read. | It may bind new types, which the next one may omit. Connector/J repeats them after a failure. | A `DOUBLE` could be decoded as a `BIGINT`. | `PacketDecodingTest` |
+| Only a result's last EOF has `SERVER_MORE_RESULTS_EXISTS`. | The one after the columns has it too. | None found | None |
+| `HttpServerCodec` takes any number of pipelined requests. | It throws above 128, and one socket read can hold more. | The connection closed without replies. The limit is now 512. | `HttpServerTest` |
+| The end of a client's input means that it has gone. | It may have closed only its output. By default Netty then closes the channel. | The reply to a complete HTTP request was lost. | `HttpServerTest` |
+
+These held:
+
+- The layout of OK, EOF, prepare, field list and `COM_SET_OPTION` responses, with and without `CLIENT_DEPRECATE_EOF`, and the
+  transaction and autocommit flags. A reset keeps the database, and a failed change of user closes the connection.
+- Binary rows and their null bitmap, `DATE` and `TIME` parameters, and empty long data. The other parameter types are covered by
+  the drivers' round trips in `JdbcDriverTest`.
+- A payload of exactly 16,777,215 bytes needs an empty packet after it. It now has a test.
+- A server may decline a cursor: Connector/J checks `SERVER_STATUS_CURSOR_EXISTS`. MariaDB's driver pipelines a prepare with its
+  execution only for a capability that we do not offer.
+- Netty never ends a truncated request with `LastHttpContent`, does not count `100 Continue` as a request's response, copies heap
+  buffers before it writes them, and enables `TCP_NODELAY`.
+
+These differences stay:
+
+- MySQL's reset returns to the server's character set, which the client does not notice. We keep the client's.
+- MySQL finishes a statement whose client has closed its output. We cancel it, since a disconnect looks the same.
+- MySQL refuses a wrong sequence id, an empty query and an unknown option. We accept them.
+- MySQL prints a `DATETIME(3)` with `.000`. We omit a fraction of zero.
+- According to Netty's issue 8912, `IdleStateHandler` sees only completed writes, so a reply that takes longer than
+  `http_idle_timeout` to send is cut off. Its `Content-Length` shows that.

@@ -46,3 +46,25 @@ the heap in the same change, so the second row also ran fewer statements at once
 - mysql2 returns a `DATETIME(3)` with three digits over the binary protocol, and expects the same of the text.
 - Connector/J merges a prepared statement's old column list with the new one by index, and fails when a table has gained
   a column. The server cannot prevent that.
+
+## Character sets
+
+`SET NAMES latin1` was refused, but a handshake in latin1 was treated as UTF-8, so such a client read `é` as `Ã©`.
+
+| Option | Verdict |
+|---|---|
+| Refuse every handshake that is not UTF-8 | Locks out `mysql` and `mariadb` under `LANG=C`, as in cron jobs and containers: both announce latin1. |
+| Convert as MySQL does (a50f71a) | Under `LANG=C`, `length('é')` from a UTF-8 script became 4 with both clients: the text was silently encoded twice. |
+| Treat valid UTF-8 as UTF-8 | The meaning of a byte would depend on the rest of the statement. Not built. |
+| **Convert, but read the one ambiguous collation, 8, as ASCII** (b2c58de) | Chosen. ASCII works, and other text fails with an error that names `SET NAMES`. |
+
+The cost: a client that really uses latin1 and only says so in its handshake must add `SET NAMES latin1`; Connector/J needed no
+change. And a UTF-8 script under `LANG=C`, which worked while the handshake was ignored, now fails until it declares its encoding.
+
+Three more ways to store wrong text follow from decoding a whole command before parsing it:
+
+- A dump declares its encoding in `/*!40101 SET NAMES utf8 */`, which was skipped as a comment. It is now executed.
+- `SET NAMES` followed by other statements in one command. These are refused unless they are ASCII.
+- Connector/J's `setNString` puts UTF-8 bytes behind `_utf8` in a latin1 statement. Likewise refused.
+
+The JDK's windows-1252 rejects five bytes that MySQL's latin1 maps to control characters. They are errors here.

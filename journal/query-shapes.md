@@ -55,9 +55,7 @@ certain to return many rows is now checked before it starts (cbdfce1).
 | Round 1 | 402, 422 | 3,131, 2,537 | 4,307, 3,128 | 157, 0 |
 | Round 2 (two windows of one run) \* | 106, 17 | 2,231, 825 | 2,278, 1,988 | 0, 0 |
 
-**Both p99 still exceed a second.** All 600 start in the same instant of a 6 s window. The likely cause is that every admitted
-one then runs at full speed, without a slot, until its socket buffers are full. A scan with a filter is still refused only after
-its first pages.
+Both p99 still exceeded a second; round 4 has the cause.
 
 ## Round 3: queries that never repeat paid for the cache
 
@@ -72,6 +70,35 @@ for a fragment's second occurrence (f4d75cf), which costs a real panel one more 
 Two smaller changes have no measured gain. Formatting integers without boxing (4eebd71) targets a call that was a quarter of
 row encoding in a profile, but an export took 1.2 to 2.3 s with it and 1.2 and 5.3 s without. And a week of 128 buckets is 896
 tablets, so such dashboards queued with the analysts; `query_large_tablet_count` rose from 512 to 1,024 before they were measured.
+
+## Round 4: the slot did not cover the start of an export
+
+The guess was that each export encodes rows without a slot until its socket is full. That was one part. A profile of one
+coordinator and 16 nodes showed:
+
+- Each of 39 admitted exports fetched 7.5 MB of pages, but released its slot after the first 256 KiB.
+- The live heap grew by about 200 MB in 7 s, with collection pauses of up to 409 ms.
+- Row encoding was a quarter of the session threads' 165 samples, and the work before a first batch 38%. The sockets were only a
+  third full at the end; in a run that filled them, encoding was 46%.
+
+| Option | Verdict |
+|---|---|
+| Smaller pages | The memory limit would admit more exports, and each opens every tablet. Not built. |
+| Start fragments as the client advances | A late fragment may find its version compacted. Not built. |
+| A send buffer of 128 KiB | In a trial, an export queued 0.24 MB in its socket instead of 3.8, and fetched 6.0 MB instead of 8.3. But it limits a distant client to about 256 KiB a round trip. `TCP_NOTSENT_LOWAT` would not, but needs epoll on the client ports. |
+| **A class for exports with one slot, held for 250 ms after the first rows** (1afea46) | Chosen. The work is the same, but at most four start in a second. Waiting clients do not reconnect. |
+
+The runs used `--profile ci --nodes 16 --coordinators 1 --tables 25 --buckets 48,4,1 --tablets 10800 --queries-per-second 50`, for
+15 s after a warm-up of 8 s. The 8-core VM was overloaded by other work, so **the latencies are only indications**.
+
+| 600 slow readers, three alternating runs | Load average | Query p50, s | Query p99, s | Load p99, s | Driver, CPU s |
+|---|---|---|---|---|---|
+| Before | 31, 39, 63 | 7.2, 7.2, 5.0 | 10.0, 8.7, 11.1 | 6.0, 6.5, 4.2 | 10.1, 10.6, 10.0 |
+| After | 32, 46, 66 | 0.03, 5.3, 3.5 | 1.1, 6.3, 4.7 | 0.6, 3.4, 3.4 | 6.5, 6.8, 7.2 |
+| After, with the small send buffer | 34, 55 | 0.13, 1.3 | 0.9, 3.6 | 1.2, 2.7 | 6.4, 6.3 |
+
+The cost is that the 40th of simultaneous exports starts after 10 s. A scan with a filter is not known to be an export, so it is
+neither paced nor refused before its first pages.
 
 ## Overload by several users
 
@@ -88,8 +115,39 @@ One coordinator with a 512 MB heap and three nodes, for 60 s, on an 8-core VM wi
 Every refusal was error 1041. The coordinator stayed up, and afterwards no memory or slot was held. Before 80d0aec, a refusal took
 the whole queue timeout of 10 s, or hit every user once one had filled the queue.
 
-**What remains.** Queries that each need much of the coordinator's memory fail each other instead of taking turns, and for a
-moment they can leave none for a dashboard.
+## Queries that need much memory failed each other
+
+Only 2 of those 548 window queries succeeded, and for a moment they could leave no memory for a dashboard.
+
+| Option | Verdict |
+|---|---|
+| Reserve an estimate at admission | There are no statistics for the selectivity of a filter or the length of strings. |
+| Block in the reservation | The engine's pool is frozen and only throws, and queries that wait with their memory can deadlock. |
+| Retry after a backoff | The queries would fill the pool again together. Kept only for memory that a result being read holds. |
+| **One slot for queries that hold more than a quarter of what is free; the others restart once they have it** (1afea46) | Chosen. The threshold falls as the pool fills, so small queries keep a share. A query restarts for the slot at most once. |
+
+20 connections repeated a window over 300,000 rows for 20 s, and two a small group-by. One coordinator with a 512 MB heap, on an
+8-core VM with a load average of 29, 31 and 42 before, and 15, 17 and 38 after.
+
+| Three runs | Windows answered | Until the last answer, s | Windows refused | Group-bys answered | Group-bys refused |
+|---|---|---|---|---|---|
+| Before | 16, 31, 17 | 22, 22, 21 | 1,062, 1,115, 634 | 128, 136, 73 | 9, 9, 6 |
+| After | 49, 52, 37 | 31, 29, 30 | 0, 0, 0 | 1,582, 1,974, 867 | 0, 0, 0 |
+
+The cost: two queries that each need a fifth of the memory would fit together, but now run one after the other.
+
+## Health checks waited behind the sessions
+
+Every HTTP route ran on a virtual thread. The health checks now share one platform thread, and `/metrics` has another (6dbe328).
+660 connections kept two carrier threads busy, at a load average of about 40.
+
+| p50 / maximum, ms | `/api/health` | `/api/ready` | `/metrics` |
+|---|---|---|---|
+| Before, one run | 698 / 1,980 | 815 / 2,376 | 690 / 1,978 |
+| After, two runs | 17 / 72, 14 / 85 | 16 / 193, 17 / 1,144 | 32 / 93, 33 / 170 |
+
+Earlier runs probed from the load generator's own Python process, and were discarded: they showed maxima of up to 5.7 s before and
+3.4 s after. The outlier of `/api/ready` was not profiled. It needs a read barrier, whose lock a virtual thread can also take.
 
 ## Parse memory
 
