@@ -21,6 +21,7 @@ import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,12 @@ import java.util.stream.LongStream;
 record QueryClient(Scheduler scheduler, Client client, ClientHistory history, ScanPruner pruner) {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
-  private record QueryRows(Set<Long> partitionIds, long[] values) {}
+  private record QueryRows(Set<Long> partitionIds, long[] values) {
+    @Override
+    public String toString() {
+      return "partitionIds=" + partitionIds + ", values=" + Arrays.toString(values);
+    }
+  }
 
   /** Sends one query, and reports whether it was answered. */
   void sendQuery(String tableName, Consumer<Boolean> callback) {

@@ -1,13 +1,18 @@
 package io.yardmaster.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.protocol.PublishVersionsRequest;
+import io.yardmaster.protocol.WriteRowsRequest;
 import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.node.NodeModel;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,31 @@ class RepairUnderLoadTest extends ScriptedFixture {
     scheduler.runFor(Duration.ofSeconds(20));
 
     assertThat(getRepairStatus().getPendingTabletCount()).isZero();
+  }
+
+  @Test
+  void versionThatJournalLacksStopsLoadsAndRaisesAlert() {
+    MetadataImage image = cluster.getCommittedImage();
+    Replica replica = getTablet().replicas().getFirst();
+    NodeModel node = cluster.getNode(image.getNode(replica.nodeId()).getAddress()).getModel();
+    long foreignTxnId = Long.MAX_VALUE;
+    WriteRowsRequest.Builder write = WriteRowsRequest.newBuilder().setTxnId(foreignTxnId);
+    write.addItemsBuilder().setTabletId(getTablet().id()).setReplicaId(replica.id()).setLast(true);
+    PublishVersionsRequest.Builder publish = PublishVersionsRequest.newBuilder();
+    publish
+        .addTransactionsBuilder()
+        .setTxnId(foreignTxnId)
+        .addPartitionsBuilder()
+        .setPartitionId(image.partitions().firstKey())
+        .setVersion(50);
+
+    node.handleRequest(image.newRequest(replica.nodeId()).setWriteRows(write).build());
+    node.handleRequest(image.newRequest(replica.nodeId()).setPublishVersions(publish).build());
+    scheduler.runFor(Duration.ofSeconds(70));
+
+    assertThat(getRepairStatus().getAlertsList()).anyMatch(alert -> alert.contains("version=50"));
+    assertThatThrownBy(() -> loadRow(/* twoPhase= */ false))
+        .hasMessageContaining("never committed");
   }
 
   private RepairStatus getRepairStatus() {
