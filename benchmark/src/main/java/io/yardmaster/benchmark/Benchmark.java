@@ -110,7 +110,7 @@ final class Benchmark implements AutoCloseable {
     limitCarrierThreads();
     Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
     driver.openConnections(options.getConnectionCount());
-    Progress.print("Warming up for %d s".formatted(options.warmUpSeconds));
+    Progress.print("Warming up for %d s".formatted(options.getWarmUpSeconds()));
     // Interpreted code cannot keep up with the full rates, and its backlog would outlast the
     // warm-up.
     List<Double> rateFactors = List.of(0.1, 0.5, 1.0);
@@ -121,7 +121,7 @@ final class Benchmark implements AutoCloseable {
                   .listTrafficShapes(options.scenarios.getFirst())
                   .getFirst()
                   .scaleRates(factor));
-      Polling.sleep(Duration.ofSeconds(options.warmUpSeconds).dividedBy(rateFactors.size()));
+      Polling.sleep(Duration.ofSeconds(options.getWarmUpSeconds()).dividedBy(rateFactors.size()));
       printErrors(traffic.stop(Duration.ofSeconds(options.drainSeconds)));
     }
   }

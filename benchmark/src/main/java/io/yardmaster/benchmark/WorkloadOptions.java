@@ -57,8 +57,9 @@ final class WorkloadOptions {
   @Option(
       names = "--warm-up-seconds",
       paramLabel = "N",
-      description = "Unmeasured traffic before the first run (default: ${DEFAULT-VALUE}).")
-  int warmUpSeconds = 30;
+      description =
+          "Unmeasured traffic before the first run (default: 30, and 90 from 100 nodes on).")
+  Optional<Integer> warmUpSeconds = Optional.empty();
 
   @Option(
       names = "--drain-seconds",
@@ -183,6 +184,11 @@ final class WorkloadOptions {
 
   int getNodeCount() {
     return nodeCount.orElse(isHotTable() ? HOT_TABLE_NODE_COUNT : profile.nodeCount);
+  }
+
+  /** Each of many nodes gets few calls, so its code takes longer to be compiled. */
+  int getWarmUpSeconds() {
+    return warmUpSeconds.orElse(getNodeCount() < 100 ? 30 : 90);
   }
 
   int getConnectionCount() {

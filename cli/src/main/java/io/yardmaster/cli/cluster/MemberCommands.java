@@ -37,6 +37,17 @@ final class MemberCommands {
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0");
 
+  /** From this many nodes on, the machine is large, and page faults on it stall coordinators. */
+  private static final int LARGE_NODE_COUNT = 100;
+
+  private static final List<String> LARGE_COORDINATOR_OPTIONS =
+      List.of(
+          "-Xmx3g",
+          "-XX:InitialRAMPercentage=100",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:ParallelGCThreads=4");
+
   private final ClassPaths classPaths;
   private final List<String> coordinatorOptions = new ArrayList<>(COMMON_OPTIONS);
   private final List<String> nodeOptions = new ArrayList<>(COMMON_OPTIONS);
@@ -44,6 +55,9 @@ final class MemberCommands {
   MemberCommands(Path clusterDirectory, ClusterSpec spec) throws IOException {
     classPaths = ClassPaths.createSnapshot(clusterDirectory.resolve("lib"));
     coordinatorOptions.addAll(COORDINATOR_OPTIONS);
+    if (spec.nodes().count() >= LARGE_NODE_COUNT) {
+      coordinatorOptions.addAll(LARGE_COORDINATOR_OPTIONS);
+    }
 
     nodeOptions.addAll(NODE_OPTIONS);
     if (spec.nodes().count() >= DENSE_NODE_COUNT) {
