@@ -76,13 +76,45 @@ The 8-core VM had a load average of 28-80, so CPU time is the steadier figure.
 | `adopt run` | 47-55 s; 25-28 s of the coordinator's CPU, mostly replaying labels |
 | `export` | 25 and 34 s of the coordinator's CPU; 20-22 s after the change below |
 
-Labels are the worst gap. The export looked up each label's transaction twice. Reading it once was expected to halve the
-time, and did not; presumably the second look-up hit the block cache. One random read per label remains, until a label's
-record also holds its table and state. The optimizing compiler in the command cost more CPU time and gained nothing.
-Parsing the next batch of labels during an import can save at most the parser's 5 s; the VM was too noisy to show it.
+Labels were the worst gap. The export looked up each label's transaction twice. Reading it once was expected to halve the
+time, and did not; presumably the second look-up hit the block cache. The next section removes the other one.
 
 `cluster status` with a paused coordinator took 2.8-2.9 s, of which 1 s was that one's timeout. Reading the process state
 first gives 1.8-1.9 s. A class archive saved about a fifth of the CPU time and was not kept: picocli's classes stay out of it.
+
+## Exporting and importing labels
+
+The customer adds 5.8 million labels a day, and both commands took 17 s per million. A profile showed one cause in each: a
+RocksDB read per key.
+
+- **Export.** Over 80% of the samples read a label's transaction, for its table and for whether it had aborted. A label now
+  stores both if its transaction has committed, which is final. The labels of two-phase loads and of older data directories
+  lack these fields and are still looked up, so no format version changed.
+- **Import.** About half of the replay thread read each key for earlier versions to keep. No image can refer to an imported key
+  before the last step, so the import now overwrites. Keys also became flat byte strings that are inserted in order.
+
+The runs had 3 million random labels with one transaction each, one coordinator with a heap of 512 MiB, and 128 MiB for the
+command. They alternated on an 8-core VM at a load average of 32-53, so CPU time is the steadier figure. Each export had
+exactly the imported labels.
+
+| Seconds | Before | After |
+|---|---|---|
+| `export` | 90.9, 105.5, 102.8 | 17.4, 17.1, 16.8 |
+| Its coordinator CPU | 70, 76, 78 | 7, 12, 12 |
+| `adopt run` | 84.2, 108.7, 82.5 | 35.7, 42.9, 35.2; 54.7 under the profiler |
+| Its coordinator CPU | 68, 71, 74 | 39, 36, 41 |
+| Of that, the replay thread (profiled runs) | 44, 44 | 15, 15 |
+| The command's CPU | 24, 25, 27 | 12, 15, 15 |
+| Peak resident memory of the coordinator, MiB | 947-1,001 | 899-956 |
+
+| Smaller change | Its own gain |
+|---|---|
+| The optimizing compiler for these commands | The pass that checks the labels takes 3.1 s instead of 8.9 s. An earlier trial with a million labels had shown no gain, and `export` shows none at this size. |
+| Four import records in flight, in place of a thread that parsed ahead | Not measurable at this load: 27-34 s, and 44 s profiled, against 44 s, and 27 s profiled. It was kept because it replaces hand-written prefetching. |
+
+The import's profile is now flat: two keys per label are encoded, inserted, flushed and compacted. Both commands stay linear
+in all labels ever loaded. At these rates a year of the customer's, 2.1 billion, would take over 3 hours to export, as about
+210 GB, and 7 hours to import. An export of only the labels since the last one was not built.
 
 ## Going back
 
