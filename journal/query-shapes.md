@@ -85,19 +85,29 @@ coordinator and 16 nodes showed:
 |---|---|
 | Smaller pages | The memory limit would admit more exports, and each opens every tablet. Not built. |
 | Start fragments as the client advances | A late fragment may find its version compacted. Not built. |
-| A send buffer of 128 KiB | In a trial, an export queued 0.24 MB in its socket instead of 3.8, and fetched 6.0 MB instead of 8.3. But it limits a distant client to about 256 KiB a round trip. `TCP_NOTSENT_LOWAT` would not, but needs epoll on the client ports. |
+| A send buffer of 128 KiB | In a trial, an export queued 0.24 MB in its socket instead of 3.8, and fetched 6.0 MB instead of 8.3. But it limits a distant client to about 256 KiB a round trip. |
+| **`TCP_NOTSENT_LOWAT` of 128 KiB** | Chosen. It limits only unsent bytes, and needs epoll on the MySQL port. |
 | **A class for exports with one slot, held for 250 ms after the first rows** (1afea46) | Chosen. The work is the same, but at most four start in a second. Waiting clients do not reconnect. |
 
 The runs used `--profile ci --nodes 16 --coordinators 1 --tables 25 --buckets 48,4,1 --tablets 10800 --queries-per-second 50`, for
 15 s after a warm-up of 8 s. The 8-core VM was overloaded by other work, so **the latencies are only indications**.
 
-| 600 slow readers, three alternating runs | Load average | Query p50, s | Query p99, s | Load p99, s | Driver, CPU s |
+| 600 slow readers, by run | Load average | Query p50, s | Query p99, s | Load p99, s | Driver, CPU s |
 |---|---|---|---|---|---|
 | Before | 31, 39, 63 | 7.2, 7.2, 5.0 | 10.0, 8.7, 11.1 | 6.0, 6.5, 4.2 | 10.1, 10.6, 10.0 |
-| After | 32, 46, 66 | 0.03, 5.3, 3.5 | 1.1, 6.3, 4.7 | 0.6, 3.4, 3.4 | 6.5, 6.8, 7.2 |
-| After, with the small send buffer | 34, 55 | 0.13, 1.3 | 0.9, 3.6 | 1.2, 2.7 | 6.4, 6.3 |
+| With the slot | 32, 46, 66 | 0.03, 5.3, 3.5 | 1.1, 6.3, 4.7 | 0.6, 3.4, 3.4 | 6.5, 6.8, 7.2 |
+| With the slot and the small send buffer | 34, 55 | 0.13, 1.3 | 0.9, 3.6 | 1.2, 2.7 | 6.4, 6.3 |
+| With the slot and `TCP_NOTSENT_LOWAT` | 40 | 0.09 | 1.2 | 1.0 | 6.4 |
 
-The cost is that the 40th of simultaneous exports starts after 10 s. A scan with a filter is not known to be an export, so it is
+The socket option by itself, in three alternating runs on loopback with 524,288 rows. CPU time is that of the sessions and their
+event loop.
+
+| | Unread export: MB in the socket | Its CPU, ms | Export read at once, ms | Its CPU, ms | CPU of a ping, µs |
+|---|---|---|---|---|---|
+| NIO | 4.1 | 40, 31, 34 | 366, 250, 196 | 178, 192, 165 | 103, 117, 131 |
+| epoll with the option | 0.11 | 11, 7, 12 | 243, 243, 235 | 136, 143, 156 | 74, 80, 69 |
+
+The slot's cost is that the 40th of simultaneous exports starts after 10 s. A scan with a filter is not known to be an export, so it is
 neither paced nor refused before its first pages.
 
 ## Overload by several users

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
@@ -37,22 +36,21 @@ public final class ClientListener implements AutoCloseable {
   private final Channel listeningChannel;
 
   /**
-   * Binds the address in {@code addressSetting}, and takes ownership of {@code eventLoops}.
+   * Binds the address in {@code addressSetting}, and takes ownership of the event loops of {@code
+   * bootstrap}.
    *
    * @param connectionHandler runs on the event loop of each new connection
    */
   public ClientListener(
       Settings settings,
       Setting<String> addressSetting,
-      EventLoopGroup eventLoops,
+      ServerBootstrap bootstrap,
       Consumer<SocketChannel> connectionHandler) {
-    this.eventLoops = eventLoops;
+    eventLoops = bootstrap.config().group();
     drainTimeout = settings.get(ServerSettings.DRAIN_TIMEOUT);
     HostAndPort address = HostAndPort.fromString(settings.get(addressSetting));
     ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
+        bootstrap
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(

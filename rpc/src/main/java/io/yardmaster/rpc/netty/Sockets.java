@@ -12,6 +12,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -29,7 +30,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /** Socket and framing setup, on Linux's epoll where it is available and on JDK NIO elsewhere. */
-final class Sockets {
+public final class Sockets {
 
   private static final String FRAME_DECODER_NAME = "frameDecoder";
   private static final int KEEPALIVE_PROBE_COUNT = 3;
@@ -39,19 +40,22 @@ final class Sockets {
 
   private Sockets() {}
 
-  static EventLoopGroup createEventLoops(String name, int threadCount) {
+  public static EventLoopGroup createEventLoops(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
+  public static Class<? extends ServerChannel> getServerChannelClass() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
   static ServerBootstrap createServerBootstrap(EventLoopGroup eventLoops) {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);
     getTimeoutOptions(ACCEPTED_DELIVERY_TIMEOUT).forEach(bootstrap::childOption);

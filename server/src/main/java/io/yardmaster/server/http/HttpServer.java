@@ -1,11 +1,13 @@
 package io.yardmaster.server.http;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -60,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
             settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
     connectionSlots = new Semaphore(maxConnectionCount);
     reservedSlotCount = Math.ceilDiv(maxConnectionCount, 10);
+    // Not epoll, which ignores back-pressure once a client has closed its output.
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
@@ -67,7 +70,10 @@ public final class HttpServer implements AutoCloseable {
             NioIoHandler.newFactory());
     listener =
         new ClientListener(
-            settings, CoordinatorSettings.HTTP_ADDRESS, eventLoops, this::acceptConnection);
+            settings,
+            CoordinatorSettings.HTTP_ADDRESS,
+            new ServerBootstrap().group(eventLoops).channel(NioServerSocketChannel.class),
+            this::acceptConnection);
   }
 
   public static HttpServer start(Settings settings, HttpRouter router) {

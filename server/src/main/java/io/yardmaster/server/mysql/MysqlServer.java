@@ -2,13 +2,13 @@ package io.yardmaster.server.mysql;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.rpc.netty.Sockets;
 import io.yardmaster.server.ClientListener;
 import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.SessionManager;
@@ -26,6 +26,12 @@ public final class MysqlServer implements AutoCloseable {
 
   /** The event loops only move bytes, so a quarter of the cores keeps up with the rest. */
   private static final int CORES_PER_EVENT_LOOP = 4;
+
+  /**
+   * Otherwise Linux accepts 4 MB of rows for a client that reads none. Bytes in flight do not
+   * count.
+   */
+  private static final long MAX_UNSENT_BYTES = 128 << 10;
 
   private final ClientListener listener;
   private final Runnable gaugeRemover;
@@ -50,16 +56,12 @@ public final class MysqlServer implements AutoCloseable {
             .register(registry);
 
     ThreadFactory connectionThreads = Thread.ofVirtual().name("mysql-connection").factory();
-    EventLoopGroup eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
-            new DefaultThreadFactory("mysql-io", /* daemon= */ true),
-            NioIoHandler.newFactory());
+
     return new MysqlServer(
         new ClientListener(
             settings,
             CoordinatorSettings.MYSQL_ADDRESS,
-            eventLoops,
+            createBootstrap(),
             channel ->
                 connectionThreads
                     .newThread(new MysqlConnection(channel, resources, connectionSlots))
@@ -73,6 +75,18 @@ public final class MysqlServer implements AutoCloseable {
     listener.close();
     // The registry would keep this gauge in place of that of a reopened port.
     gaugeRemover.run();
+  }
+
+  private static ServerBootstrap createBootstrap() {
+    int threadCount =
+        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP);
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(Sockets.createEventLoops("mysql-io", threadCount))
+            .channel(Sockets.getServerChannelClass());
+    return Epoll.isAvailable()
+        ? bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        : bootstrap;
   }
 
   private static ServerResources createResources(
