@@ -12,6 +12,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.PartitionVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -67,6 +68,22 @@ class VersionGateTest {
 
       assertThat(result).isCompleted();
     }
+  }
+
+  @Test
+  void lastingTwoPhaseOverloadDelaysSmallLoadsByLessThanOneSecond() {
+    LongSummaryStatistics latencies = new LongSummaryStatistics();
+    for (int second = 0; second < 200; second++) {
+      long startMillis = cluster.loop.currentTimeMillis();
+      cluster
+          .submitLoad(0, table, "small" + second, 1, 0)
+          .thenRun(() -> latencies.accept(cluster.loop.currentTimeMillis() - startMillis));
+      sendFiftyLoadsPerSecond(/* twoPhase= */ true, 1);
+    }
+
+    assertThat(latencies.getMax()).isLessThan(1_000);
+    assertThat(latencies.getCount()).isEqualTo(200);
+    assertThat(highestRowsetCount).isLessThan(800);
   }
 
   @Test

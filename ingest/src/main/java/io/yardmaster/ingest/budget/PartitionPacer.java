@@ -33,6 +33,9 @@ final class PartitionPacer {
   /** Longer than a rowset stays unmerged on a replica that keeps up. */
   private static final double OWN_VERSION_DECAY_SECONDS = 60;
 
+  /** Groups that cause a smaller share of the versions answer for fewer of the rowsets. */
+  private static final double FULL_WEIGHT_SHARE = 0.5;
+
   /** A replica further behind has a version gap. It needs repair, and pacing would not help it. */
   private static final int MAX_VERSION_LAG = 32;
 
@@ -43,6 +46,8 @@ final class PartitionPacer {
   private int rowsetLimit = Integer.MAX_VALUE;
   private double level;
   private double ownVersionCount;
+  private double totalVersionCount;
+  private long previousVersion = Long.MAX_VALUE;
   private long versionNanos;
 
   PartitionPacer(long nowNanos) {
@@ -71,11 +76,12 @@ final class PartitionPacer {
             .mapToInt(ReplicaHistory::getWrittenRowsetCount)
             .summaryStatistics();
     double elapsedSeconds = Math.max(0, startNanos - versionNanos) / 1e9;
-    ownVersionCount = 1 + ownVersionCount * Math.exp(-elapsedSeconds / OWN_VERSION_DECAY_SECONDS);
+    countVersions(newestVersion, elapsedSeconds);
     // The rest are from loads with versions of their own, which slower groups would not reduce.
     double ownRowsetCount = Math.min(counts.getAverage(), UNPACED_LEVEL + ownVersionCount);
     double observedLevel =
         Math.max(ownRowsetCount, SINGLE_REPLICA_WEIGHT * counts.getMax())
+            * Math.min(1, ownVersionCount / (FULL_WEIGHT_SHARE * totalVersionCount))
             * Math.max(1, LEVEL_AT_ROWSET_LIMIT / rowsetLimit);
     double decay = Math.exp(-elapsedSeconds / LEVEL_DECAY_SECONDS);
     level = observedLevel + Math.max(0, level - observedLevel) * decay;
@@ -104,5 +110,15 @@ final class PartitionPacer {
   boolean expireReplicas(long nowNanos) {
     replicas.values().removeIf(replica -> nowNanos - replica.getUpdateNanos() > RETENTION_NANOS);
     return replicas.isEmpty();
+  }
+
+  private void countVersions(long newestVersion, double elapsedSeconds) {
+    double decay = Math.exp(-elapsedSeconds / OWN_VERSION_DECAY_SECONDS);
+    ownVersionCount = 1 + ownVersionCount * decay;
+    totalVersionCount *= decay;
+    if (newestVersion > 0) {
+      totalVersionCount += Math.max(0, newestVersion - previousVersion);
+      previousVersion = newestVersion;
+    }
   }
 }
