@@ -40,10 +40,12 @@ final class MemberCommands {
   /** From this many nodes on, the machine is large, and page faults on it stall coordinators. */
   private static final int LARGE_NODE_COUNT = 100;
 
+  /** A heap of fixed size. Unlike -Xms, these options also hold if the user replaces -Xmx. */
   private static final List<String> LARGE_COORDINATOR_OPTIONS =
       List.of(
           "-Xmx3g",
           "-XX:InitialRAMPercentage=100",
+          "-XX:MaxHeapFreeRatio=100",
           "-XX:+AlwaysPreTouch",
           "-XX:+UseTransparentHugePages",
           "-XX:ParallelGCThreads=4");
