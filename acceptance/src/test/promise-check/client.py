@@ -1,20 +1,26 @@
 """Minimal MySQL and Stream Load clients for the local test cluster."""
 
 import base64
+import contextlib
 import http.client
 import json
+import os
 import random
 import socket
 import threading
 
 import pymysql
 
-BASE_PORT = 29000
-COORDINATORS = [0, 1, 2]
+BASE_PORT = int(os.environ["PROMISE_CHECK_PORT"])
+VOTER_COUNT = int(os.environ.get("VOTER_COUNT", 3))
+OBSERVER_COUNT = int(os.environ.get("OBSERVER_COUNT", 0))
+COORDINATORS = list(range(VOTER_COUNT + OBSERVER_COUNT))
 local = threading.local()
+# Set during an adoption, before the loaders are pointed at the new coordinators.
+http_disabled = threading.Event()
 
 
-def connect(index, user="root", password="", database=None):
+def connect(index, user="root", password="", database=None, **options):
     return pymysql.connect(
         host="127.0.0.1",
         port=BASE_PORT + 40 + index,
@@ -24,6 +30,7 @@ def connect(index, user="root", password="", database=None):
         autocommit=True,
         connect_timeout=3,
         read_timeout=45,
+        **options,
     )
 
 
@@ -43,7 +50,17 @@ def run_sql(text, index=None):
         raise
 
 
-AUTHORIZATION = "Basic " + base64.b64encode(b"root:").decode()
+def format_credentials(user="root", password=""):
+    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
+
+
+def fetch_page(index, path, headers=None):
+    """Returns the HTTP status and the text."""
+    connection = http.client.HTTPConnection("127.0.0.1", BASE_PORT + index, timeout=30)
+    with contextlib.closing(connection):
+        connection.request("GET", path, headers=headers or {})
+        response = connection.getresponse()
+        return response.status, response.read().decode()
 
 
 def send_http(index, method, path, headers, body=b"", timeout=50):
@@ -53,7 +70,9 @@ def send_http(index, method, path, headers, body=b"", timeout=50):
             connection.connect()
         except OSError:
             return {"Status": "NotSent"}
-        connection.request(method, path, body, {"Authorization": AUTHORIZATION, **headers})
+        if http_disabled.is_set():
+            return {"Status": "NotSent"}
+        connection.request(method, path, body, {**format_credentials(), **headers})
         response = connection.getresponse()
         text = response.read()
         if response.status != 200:
@@ -77,6 +96,22 @@ def send_load(database, table, headers, body, index=None, timeout=50):
     )
 
 
+def get_status(reply):
+    status = reply.get("Status", "Malformed")
+    return reply.get("ExistingJobStatus") if status == "Label Already Exists" else status
+
+
+def fetch_load_state(database, label, index=None):
+    index = random.choice(COORDINATORS) if index is None else index
+    return send_http(index, "GET", f"/api/{database}/get_load_state?label={label}", {}).get("data")
+
+
+def send_second_phase(database, label, operation, index=None):
+    index = random.choice(COORDINATORS) if index is None else index
+    headers = {"label": label, "txn_operation": operation}
+    return send_http(index, "PUT", f"/api/{database}/_stream_load_2pc", headers)
+
+
 def send_pipeline(database, table, requests):
     replies = []
     try:
@@ -87,7 +122,7 @@ def send_pipeline(database, table, requests):
             for headers, body in requests:
                 lines = {
                     "Host": "x",
-                    "Authorization": AUTHORIZATION,
+                    **format_credentials(),
                     "Content-Length": len(body),
                     **headers,
                 }

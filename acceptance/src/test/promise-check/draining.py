@@ -39,7 +39,7 @@ cluster.signal_members([master], signal.SIGTERM)
 check_load(load, 1, (get_index(master) + 1) % len(VOTERS))
 cluster.wait_for_exit([master])
 cluster.start_members([master])
-cluster.wait_for_voters()
+cluster.wait_for_coordinators()
 time.sleep(2)
 
 
@@ -70,7 +70,7 @@ def drop_during_stall(load_id, stall_seconds):
         cluster.start_members([target])
         run_until_applied(statement.replace("DROP", "ADD"), index=master_index)
     start = time.monotonic()
-    cluster.wait_for_voters()
+    cluster.wait_for_coordinators()
     print(f"{outcome}; all voters answer after {time.monotonic() - start:.0f} s")
     assert send_load("drained", "t", {}, "0", get_index(target))["Status"] == "Success"
 

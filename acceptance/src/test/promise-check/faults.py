@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import resource
 import shutil
 import signal
 import struct
@@ -11,11 +12,13 @@ import threading
 import time
 
 import cluster
-from client import COORDINATORS, run_sql
+from client import COORDINATORS, http_disabled, run_sql
 from cluster import (
+    COORDINATOR_NAMES,
     DIRECTORY,
     MEMBERS,
     NODES,
+    OBSERVERS,
     VOTERS,
     get_address,
     get_index,
@@ -63,7 +66,37 @@ NODE_FAULTS = [
     "add node",
     "kill nodes",
 ]
-FINAL_FAULTS = ["tear_write all"]
+FIVE_VOTER_FAULTS = [
+    "advance_clock master",
+    "kill minority",
+    "split minority",
+    "delay_clock master",
+    "wipe_and_pause minority",
+    "fill_disk master",
+    "long_pause minority",
+    "corrupt_snapshot follower",
+    "drop master",
+    "pause majority",
+    "split minority",
+    "transfer master",
+]
+OBSERVER_FAULTS = [
+    f"{action} observer"
+    for action in "isolate advance_clock long_pause wipe cut_from_voters roll_back drain fill_disk"
+    " block_inbound drop cut_from_nodes".split()
+]
+DISK_AND_CLOCK_FAULTS = [
+    f"{action} node" for action in "advance_clock add fill_disk delay_clock decommission".split()
+]
+# A schedule is a list of phases. The fault lists of one phase run concurrently.
+SCHEDULES = {
+    "three-voters": [[COORDINATOR_FAULTS, NODE_FAULTS], [["tear_write all"]]],
+    "five-voters": [
+        [FIVE_VOTER_FAULTS, OBSERVER_FAULTS, DISK_AND_CLOCK_FAULTS],
+        [["tear_write all"]],
+    ],
+    "export": [[["add node", "readopt master", "kill master", "add node", "readopt master"]]],
+}
 UNKNOWN_NODE = "(?i)already|unknown (backend|node)|does not exist|no (backend|node|storage node)"
 
 
@@ -96,7 +129,7 @@ def list_blocked_pairs(action, name):
 
 def divert_clients(names, seconds):
     """Keeps most clients working. Each coordinator also has a reader that is never diverted."""
-    indexes = [get_index(name) for name in names if name in VOTERS]
+    indexes = [get_index(name) for name in names if name not in NODES]
     time.sleep(0.1)
     for index in indexes:
         COORDINATORS.remove(index)
@@ -139,17 +172,16 @@ class FaultInjector:
         self.lock, self.pairs_by_member = threading.Lock(), {}
 
     def select_members(self, target):
-        if target in ("master", "follower"):
+        if target in ("master", "follower", "minority"):
             master = cluster.find_master()
-            return [
-                master
-                if target == "master"
-                else random.choice([name for name in VOTERS if name != master])
-            ]
+            follower = random.choice([name for name in VOTERS if name != master])
+            return {"master": [master], "follower": [follower]}.get(target, [master, follower])
         return {
             "node": random.sample(self.nodes, 1),
             "nodes": random.sample(self.nodes, 2),
             "voters": random.sample(VOTERS, 2),
+            "majority": random.sample(VOTERS, len(VOTERS) // 2 + 1),
+            "observer": OBSERVERS[:1],
             "all": MEMBERS,
         }[target]
 
@@ -178,10 +210,21 @@ class FaultInjector:
             self.set_blocked_pairs(names[0], list_blocked_pairs(action, names[0]))
             divert_clients(names, 6)
             self.set_blocked_pairs(names[0], [])
+        elif action == "split":
+            # The last observer stays connected to the deposed master.
+            side = names + OBSERVERS[-1:]
+            pairs = [(a, b) for a in side for b in COORDINATOR_NAMES if b not in side]
+            self.set_blocked_pairs(names[0], pairs + [pair[::-1] for pair in pairs])
+            divert_clients(side, 6)
+            self.set_blocked_pairs(names[0], [])
+        elif action == "wipe_and_pause":
+            self.wipe_during_pause(*names)
+        elif action == "readopt":
+            self.readopt_nodes(names[0])
         elif action == "transfer":
             run_until_applied("ALTER SYSTEM TRANSFER MASTER")
         elif action == "drop":
-            self.replace_voter(names[0])
+            self.replace_coordinator(names[0])
         elif action == "add":
             names = [next(name for name in NODES if name not in self.nodes)]
             run_until_applied(f"ALTER SYSTEM ADD BACKEND '{get_address(names[0])}'")
@@ -191,8 +234,8 @@ class FaultInjector:
             self.decommission_nodes(names, action != "decommission")
         else:
             self.restart_members(action, names)
-        if names[0] in VOTERS:
-            cluster.wait_for_voters()
+        if names[0] not in NODES:
+            cluster.wait_for_coordinators()
         return names
 
     def set_blocked_pairs(self, name, pairs):
@@ -200,16 +243,45 @@ class FaultInjector:
             self.pairs_by_member[name] = pairs
             cluster.block_pairs(sum(self.pairs_by_member.values(), []))
 
-    def replace_voter(self, name):
+    def replace_coordinator(self, name):
+        role = "FOLLOWER" if name in VOTERS else "OBSERVER"
         other_index = (get_index(name) + 1) % len(VOTERS)
-        run_sql(f"ALTER SYSTEM DROP FOLLOWER '{get_address(name)}'", other_index)
+        run_until_applied(
+            f"ALTER SYSTEM DROP {role} '{get_address(name)}'", "No coordinator has", other_index
+        )
         cluster.wait_for_exit([name])
         cluster.wipe_disk(name)
         start_members([name])
-        run_until_applied(f"ALTER SYSTEM ADD FOLLOWER '{get_address(name)}'", index=other_index)
+        if name in VOTERS:
+            run_until_applied(f"ALTER SYSTEM ADD {role} '{get_address(name)}'", index=other_index)
+
+    def wipe_during_pause(self, wiped_name, paused_name):
+        """The wiped voter must serve again after voter_replacement_delay, without the other."""
+        signal_members([paused_name], signal.SIGSTOP)
+        COORDINATORS.remove(get_index(paused_name))
+        try:
+            self.restart_members("wipe", [wiped_name])
+            wait_until(
+                lambda: run_sql("SHOW DATABASES", get_index(wiped_name)),
+                f"an answer from {wiped_name}",
+            )
+        finally:
+            COORDINATORS.append(get_index(paused_name))
+            signal_members([paused_name], signal.SIGCONT)
+
+    def readopt_nodes(self, master):
+        """Exports as for a rollback, and lets coordinators with empty disks adopt that manifest."""
+        manifest_file, _ = cluster.export_for_rollback(master)
+        http_disabled.set()
+        for name in COORDINATOR_NAMES:
+            cluster.wipe_disk(name)
+        cluster.bootstrap_voters()
+        for step in "fence", "run":
+            cluster.run_command("adopt", step, "--manifest", manifest_file)
+        http_disabled.clear()
 
     def decommission_nodes(self, names, cancel):
-        addresses = ",".join(f"'{get_address(name)}'" for name in names)
+        addresses = cluster.format_addresses(names)
         run_until_applied(f"ALTER SYSTEM DECOMMISSION BACKEND {addresses}", UNKNOWN_NODE)
         if cancel:
             time.sleep(0.5)
@@ -234,7 +306,11 @@ class FaultInjector:
             subprocess.run(["cp", "-a", "--sparse=always", directory, old_directory])
             signal_members(names, signal.SIGCONT)
             time.sleep(4)
-        signal_members(names, signal.SIGTERM if action == "drain" else signal.SIGKILL)
+        if action == "fill_disk":
+            # Every write then fails, and the member must exit by itself.
+            resource.prlimit(cluster.get_pid(names[0]), resource.RLIMIT_FSIZE, (0, 0))
+        else:
+            signal_members(names, signal.SIGTERM if action == "drain" else signal.SIGKILL)
         cluster.wait_for_exit(names)
         if action == "wipe":
             cluster.wipe_disk(names[0])
@@ -249,6 +325,11 @@ class FaultInjector:
                 content[: max(0, len(content) // 512 - 1) * 512].ljust(len(content), b"\0")
             )
             cluster.clear_watermark(names[0])
+        elif action in ("advance_clock", "delay_clock"):
+            cluster.clock_offsets[names[0]] = "+2d" if action == "advance_clock" else "-2d"
+        elif action == "corrupt_snapshot":
+            files = [file for file in directory.glob("journal/snapshots/*/*") if file.is_file()]
+            cluster.flip_bit(max(files, key=os.path.getsize))
         elif action == "tear_write":
             for name in VOTERS:
                 append_torn_record(name)
@@ -256,3 +337,6 @@ class FaultInjector:
         start_members(names)
         if loses_replicas:
             self.wait_for_repair()
+        if action.endswith("_clock") and names[0] in VOTERS:
+            cluster.wait_for_coordinators()
+            run_until_applied(f"ALTER SYSTEM TRANSFER MASTER TO '{get_address(names[0])}'")

@@ -1,39 +1,14 @@
 """Checks single sentences of the guides: privileges, limits, errors, RECOVER and admission."""
 
-import base64
 import bz2
 import collections
 import gzip
-import sys
-import threading
 import zlib
 
 import pymysql
 
-from client import connect, run_sql, send_http, send_load
-
-counts = collections.Counter()
-
-
-def check_equal(description, actual, expected):
-    counts["checks"] += 1
-    if actual != expected:
-        counts["failures"] += 1
-        print(f"{description:.200}: actual={actual!s:.300} expected={expected!s:.200}")
-
-
-def check_sql(connection, text, expected=()):
-    """expected is the rows, or an error number."""
-    message = ""
-    try:
-        with connection.cursor() as cursor:
-            cursor.execute(text)
-            actual = list(cursor.fetchall())
-    except pymysql.MySQLError as error:
-        actual, message = error.args
-    check_equal(
-        f"{text:.100} {message}", actual, expected if isinstance(expected, int) else list(expected)
-    )
+from assertions import check_equal, check_sql, exit_with_counts, map_concurrently
+from client import connect, fetch_load_state, format_credentials, run_sql, send_http, send_load
 
 
 def check_load(body, expected_rows, **headers):
@@ -208,7 +183,7 @@ def check_privileges():
             f" table_name = '{name}'",
             [(count,)],
         )
-    headers = {"Authorization": "Basic " + base64.b64encode(b"analyst:p").decode()}
+    headers = format_credentials("analyst", "p")
     check_equal(
         "load without LOAD_PRIV", send_load("guide", "secret", headers, "9\t9").get("code"), 401
     )
@@ -221,7 +196,7 @@ def check_privileges():
         )
     check_equal(
         "two-phase operation without LOAD_PRIV",
-        send_http(2, "GET", "/api/guide/get_load_state?label=pending", {})["data"],
+        fetch_load_state("guide", "pending"),
         "PRECOMMITTED",
     )
     connections = [connect(index, "analyst", "p", "guide") for index in range(3)]
@@ -233,15 +208,13 @@ def check_privileges():
         for connection in connections:
             check_sql(connection, "SELECT sum(k) FROM published", expected)
     # Concurrent account statements must not undo each other.
-    run_threads(
-        [
-            lambda text=text: run_sql(text)
-            for text in ["REVOKE SELECT_PRIV ON guide.published FROM analyst"]
-            + [
-                f"GRANT {name}_PRIV ON guide.loaded TO analyst"
-                for name in ("SELECT", "ALTER", "DROP", "CREATE")
-            ]
-        ]
+    map_concurrently(
+        run_sql,
+        ["REVOKE SELECT_PRIV ON guide.published FROM analyst"]
+        + [
+            f"GRANT {name}_PRIV ON guide.loaded TO analyst"
+            for name in ("SELECT", "ALTER", "DROP", "CREATE")
+        ],
     )
     check_sql(analyst, "SELECT sum(k) FROM published", 1142)
     check_sql(analyst, "SELECT * FROM loaded")
@@ -250,14 +223,6 @@ def check_privileges():
     check_equal(
         "load by a dropped user", send_load("guide", "loaded", headers, "9\t9").get("code"), 401
     )
-
-
-def run_threads(calls):
-    threads = [threading.Thread(target=call) for call in calls]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
 
 
 def check_admission():
@@ -283,13 +248,9 @@ def check_admission():
             outcomes.append(1041 if error.args[0] == 1041 else str(error)[:200])
 
     connections = [connect(0) for _ in range(300)]
-    run_threads(
-        [
-            lambda index=index: [
-                run_query(connections[index], index * 2 + offset) for offset in range(2)
-            ]
-            for index in range(len(connections))
-        ]
+    map_concurrently(
+        lambda index: [run_query(connections[index], index * 2 + offset) for offset in range(2)],
+        range(len(connections)),
     )
     print("admission", dict(collections.Counter(outcomes)))
     check_equal("other outcomes under overload", set(outcomes) - {"correct", 1041}, set())
@@ -310,5 +271,4 @@ check_statements()
 check_privileges()
 check_admission()
 run_sql("DROP DATABASE guide FORCE")
-print(dict(counts))
-sys.exit(counts["failures"] > 0)
+exit_with_counts()

@@ -1,16 +1,30 @@
-"""Records what clients send and receive under faults, in history.jsonl."""
+"""Records what clients send and receive under faults, in history.jsonl.
+
+Usage: record.py SCHEDULE
+"""
 
 import functools
 import itertools
 import json
 import random
+import sys
 import threading
 import time
 import traceback
 
-from client import COORDINATORS, format_csv, local, run_sql, send_http, send_load, send_pipeline
+from client import (
+    COORDINATORS,
+    fetch_load_state,
+    format_csv,
+    get_status,
+    local,
+    run_sql,
+    send_load,
+    send_pipeline,
+    send_second_phase,
+)
 from cluster import WORK_DIRECTORY, wait_for_nodes
-from faults import COORDINATOR_FAULTS, FINAL_FAULTS, NODE_FAULTS, FaultInjector
+from faults import SCHEDULES, FaultInjector
 
 DATABASE = "history"
 EVENT_TABLES = ("events_a", "events_b", "streams")
@@ -68,14 +82,6 @@ def create_tables():
     )
     run_sql(
         f"INSERT INTO {DATABASE}.plain VALUES ('{DAYS[0]}',-2,1,0,0,0),('{DAYS[1]}',-2,2,0,0,0)"
-    )
-
-
-def get_status(reply):
-    return (
-        reply.get("ExistingJobStatus")
-        if reply.get("Status") == "Label Already Exists"
-        else reply.get("Status", "Malformed")
     )
 
 
@@ -183,22 +189,14 @@ def run_parallel(calls):
 
 def finish_two_phase(label, operation):
     start = time.monotonic()
-    reply = send_http(
-        random.choice(COORDINATORS),
-        "PUT",
-        f"/api/{DATABASE}/_stream_load_2pc",
-        {"label": label, "txn_operation": operation},
-    )
+    reply = send_second_phase(DATABASE, label, operation)
     record_event("finish", start=start, label=label, operation=operation, reply=reply)
     return reply.get("status")
 
 
 def read_load_state(label):
     start = time.monotonic()
-    reply = send_http(
-        random.choice(COORDINATORS), "GET", f"/api/{DATABASE}/get_load_state?label={label}", {}
-    )
-    record_event("state", start=start, label=label, state=reply.get("data"))
+    record_event("state", start=start, label=label, state=fetch_load_state(DATABASE, label))
 
 
 def send_events(two_phase, large=False):
@@ -514,7 +512,7 @@ tasks = (
     [(send_events, False)] * 6
     + [(send_events, True)] * 4
     + [(send_events, False, True), (send_events, True, True)]
-    + [(read_events, index) for index in (0, 1, 2, None, None)]
+    + [(read_events, index) for index in (*COORDINATORS, None, None)]
     + [(write_owned_keys, table) for table in KEYED_TABLES] * 3
     + [(write_shared_keys,)] * 2
     + [(increment_counter,)] * 2
@@ -523,8 +521,8 @@ tasks = (
 threads = [threading.Thread(target=task[0], args=task[1:]) for task in tasks]
 for thread in threads:
     thread.start()
-run_parallel([lambda: inject_faults(COORDINATOR_FAULTS), lambda: inject_faults(NODE_FAULTS)])
-run_parallel([lambda: inject_faults(FINAL_FAULTS)])
+for phase in SCHEDULES[sys.argv[1]]:
+    run_parallel([functools.partial(inject_faults, faults) for faults in phase])
 time.sleep(4)
 stop.set()
 for thread in threads:

@@ -1,29 +1,19 @@
 """Destroys all three journals under load, and follows recovery.md with an older manifest."""
 
 import itertools
-import subprocess
 import sys
 import threading
 import time
 
 import cluster
 from client import run_sql, send_load
+from cluster import run_command
 
 ROW_COUNT = 12
 # The nodes can still hold tables that the previous step has just dropped.
 RECOVERY_OPTIONS = ["--recover", "--accept", "UNKNOWN_PARTITION"]
 MANIFEST = cluster.WORK_DIRECTORY / "manifest.jsonl"
 load_ids, statuses, stop = itertools.count(1), {}, threading.Event()
-
-
-def run_command(*arguments):
-    result = subprocess.run(
-        [cluster.PROGRAM, *arguments, "--config", cluster.get_config_file(cluster.VOTERS[0])],
-        cwd=cluster.DIRECTORY,
-        capture_output=True,
-        text=True,
-    )
-    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def load_rows(load_id):

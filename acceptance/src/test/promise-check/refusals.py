@@ -1,0 +1,276 @@
+"""Checks promise 5, and the timeouts and resource limits, while other clients load and query."""
+
+import collections
+import concurrent.futures
+import signal
+import time
+
+import pymysql
+
+import cluster
+import traffic
+from assertions import (
+    check_equal,
+    check_match,
+    check_sql,
+    check_within,
+    execute_sql,
+    exit_with_counts,
+    get_error_number,
+    map_concurrently,
+    run_checks,
+)
+from client import connect, fetch_load_state, get_status, run_sql, send_load, send_second_phase
+from cluster import INITIAL_NODES, NODES, VOTERS, fetch_metric, get_index
+
+MAX_CONNECTIONS, WIDE_ROW_COUNT = 80, 200_000
+EXPORT = "SELECT k, repeat(s, 4) FROM wide"
+ENDLESS_QUERY = "SELECT count(*) FROM wide a, wide b WHERE a.k + b.k < 0"
+executor = concurrent.futures.ThreadPoolExecutor()
+
+
+def create_table(name, bucket_count=2):
+    run_sql(
+        f"CREATE TABLE traffic.{name} (k INT, s STRING) DUPLICATE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS {bucket_count}"
+    )
+
+
+def connect_uncached(**options):
+    return connect(0, database="traffic", init_command="SET enable_result_cache = false", **options)
+
+
+def start_export(*statements):
+    """Returns a cursor whose result is not read yet."""
+    cursor = connect_uncached(cursorclass=pymysql.cursors.SSCursor).cursor()
+    for statement in *statements, EXPORT:
+        cursor.execute(statement)
+    return cursor
+
+
+def read_export(cursor):
+    """Returns "complete", "wrong" or "error"."""
+    try:
+        keys = sorted(row[0] for row in cursor.fetchall_unbuffered())
+        return "complete" if keys == list(range(WIDE_ROW_COUNT)) else "wrong"
+    except pymysql.MySQLError:
+        cursor._result.unbuffered_active = False
+        return "error"
+
+
+def check_publish_timeout():
+    """A follower writes a large load itself, and the master cannot publish it."""
+    create_table("unpublished")
+    master = cluster.find_master()
+
+    def generate_body():
+        yield f"1\t{'x' * 1000}\n".encode() * 3000
+        cluster.block_pairs([(master, node) for node in NODES])
+        time.sleep(0.3)
+
+    headers, index = {"label": "late"}, (get_index(master) + 1) % len(VOTERS)
+    check_equal(
+        "reply",
+        get_status(send_load("traffic", "unpublished", headers, generate_body(), index)),
+        "Publish Timeout",
+    )
+    check_equal(
+        "reply to the retry",
+        get_status(send_load("traffic", "unpublished", headers, "2\ta")),
+        "RUNNING",
+    )
+    check_equal("load state", fetch_load_state("traffic", "late"), "COMMITTED")
+    check_sql(root, "SELECT count(*) FROM unpublished", [(0,)])
+    check_equal(
+        "listed partitions",
+        len(
+            run_sql(
+                "SHOW PARTITIONS FROM traffic.unpublished WHERE CommittedVersion > VisibleVersion"
+            )
+        ),
+        1,
+    )
+    cluster.block_pairs([])
+    check_within("visible by itself", lambda: fetch_load_state("traffic", "late") == "VISIBLE")
+    check_sql(root, "SELECT count(*) FROM unpublished", [(3000,)])
+    cluster.wait_for_nodes()
+
+
+def check_load_memory():
+    create_table("bulk")
+
+    def send_bulk_load(k):
+        def generate_body():
+            for _ in range(10):
+                yield f"{k}\t{'x' * 1000}\n".encode() * 100
+                time.sleep(0.8)
+
+        return send_load("traffic", "bulk", {"label": f"bulk{k}"}, generate_body(), 0)
+
+    replies = map_concurrently(send_bulk_load, range(80))
+    outcomes = collections.Counter(
+        (reply["Status"], bool(reply.get("Retryable"))) for reply in replies
+    )
+    print("load memory", dict(outcomes))
+    check_equal("outcomes", set(outcomes), {("Success", False), ("Fail", True)})
+    refused_key = [reply["Status"] for reply in replies].index("Fail")
+    replies[refused_key] = send_bulk_load(refused_key)
+    check_equal("retry of a refused label", replies[refused_key]["Status"], "Success")
+    check_sql(
+        root,
+        "SELECT k, count(*) FROM bulk GROUP BY k ORDER BY k",
+        [(k, 1000) for k, reply in enumerate(replies) if reply["Status"] == "Success"],
+    )
+
+
+def check_slow_readers():
+    """The unread results are several times the coordinator's heap."""
+    cursors, expiring_cursor = [], start_export("SET net_write_timeout = 1")
+    errors = [get_error_number(lambda: cursors.append(start_export())) for _ in range(40)]
+    print("slow readers by error", dict(collections.Counter(errors)))
+    check_equal("errors other than overload", set(errors) - {None, 1041}, set())
+    clients.wait_for_progress(60)
+    check_sql(connect_uncached(), "SELECT count(k) FROM wide", [(WIDE_ROW_COUNT,)])
+    check_equal("resumed export", read_export(cursors.pop()), "complete")
+    check_equal("export after net_write_timeout", read_export(expiring_cursor), "error")
+    for cursor in cursors:
+        cursor._result.unbuffered_active = False
+        cursor.connection.close()
+    check_within(
+        "disconnects free the memory",
+        lambda: fetch_metric(VOTERS[0], "yardmaster_query_memory_bytes") == 0,
+    )
+
+
+def check_cancellation():
+    connection, idle_connection = (
+        connect_uncached(),
+        connect(0, init_command="SET wait_timeout = 1"),
+    )
+    for index, statement, expected in (
+        (0, "KILL QUERY", [1317]),
+        (1, "KILL QUERY", [1317]),
+        (2, "KILL", [1317, 2013]),
+    ):
+        query = executor.submit(execute_sql, connection, ENDLESS_QUERY)
+        check_within(
+            "the query is listed", lambda: ENDLESS_QUERY in str(run_sql("SHOW PROCESSLIST", 0)), 10
+        )
+        run_sql(f"{statement} {connection.thread_id()}", index)
+        check_equal(f"{statement} {query.result()}", query.result()[0] in expected, True)
+    check_sql(
+        root, ENDLESS_QUERY.replace("SELECT", "SELECT /*+ SET_VAR(query_timeout = 2) */"), 3024
+    )
+    check_sql(
+        root,
+        ENDLESS_QUERY.replace("SELECT", "SELECT /*+ SET_VAR(max_execution_time = 300) */"),
+        3024,
+    )
+    check_sql(root, "SELECT repeat(s, 20) x, k FROM wide ORDER BY x, k", 1037)
+    check_match(
+        "query after wait_timeout", execute_sql(idle_connection, "SELECT 1")[0], "2006|2013"
+    )
+
+
+def check_connection_limit():
+    connections = []
+    errors = [
+        get_error_number(lambda: connections.append(connect(1))) for _ in range(MAX_CONNECTIONS + 1)
+    ]
+    check_equal("errors beyond max_connections", (errors[0], errors[-1]), (None, 1040))
+    for connection in connections:
+        connection.close()
+    check_within("connections are released", lambda: connect(1))
+
+
+def check_lost_replicas():
+    create_table("degraded")
+    connection, text = connect_uncached(), "SELECT count(k) FROM wide"
+    for name in INITIAL_NODES:
+        cluster.signal_members([name], signal.SIGSTOP)
+        check_sql(connection, text, [(WIDE_ROW_COUNT,)])
+        cluster.signal_members([name], signal.SIGCONT)
+    cursors = [start_export() for _ in range(3)]
+    cluster.kill_members(NODES[:2])
+    check_equal(
+        "exports that lose their nodes",
+        set(map(read_export, cursors)) - {"complete", "error"},
+        set(),
+    )
+    check_sql(connection, text, [(WIDE_ROW_COUNT,)])
+
+    def check_refusal(description):
+        reply = send_load("traffic", "degraded", {"label": "degraded"}, "1\ta")
+        check_equal(
+            f"{description} {reply}", (reply["Status"], reply.get("Retryable")), ("Fail", True)
+        )
+
+    check_refusal("load without a replica majority")
+    cluster.kill_members(NODES[2:3])
+    check_match(
+        "query without a replica",
+        execute_sql(connection, text),
+        "(?i)1105.*tablet.*version|1105.*version.*tablet",
+    )
+    for name in NODES[:2]:
+        cluster.append_settings(name, disk_quota_bytes="1MiB")
+    cluster.start_members(INITIAL_NODES)
+    cluster.wait_for_nodes()
+    check_refusal("load onto full disks")
+    check_within(
+        "query of full disks", lambda: execute_sql(connection, text)[0] == [(WIDE_ROW_COUNT,)]
+    )
+    run_sql(f"ALTER SYSTEM ADD BACKEND {cluster.format_addresses(NODES[3:])}")
+    check_within(
+        "full nodes give their replicas away",
+        lambda: (
+            get_status(send_load("traffic", "degraded", {"label": "degraded"}, "2\tb"))
+            in ("Success", "FINISHED")
+        ),
+        120,
+    )
+    check_sql(root, "SELECT * FROM degraded", [(2, "b")])
+
+
+def check_expiry():
+    check_within(
+        "abort after load_precommit_timeout",
+        lambda: fetch_load_state("traffic", "l-1") == "ABORTED",
+    )
+    check_equal(
+        "late commit succeeds",
+        send_second_phase("traffic", "l-1", "commit").get("status") == "Success",
+        False,
+    )
+    check_equal("reuse of the label", traffic.load_rows(-1), "Success")
+    check_within(
+        "purge after recycle_bin_retention", lambda: not run_sql("SHOW CATALOG RECYCLE BIN")
+    )
+
+
+cluster.create_cluster(
+    max_connections=MAX_CONNECTIONS, load_precommit_timeout="10s", recycle_bin_retention="10s"
+)
+cluster.start_cluster()
+traffic.create_table()
+clients, root = traffic.Traffic(), connect(0, database="traffic")
+create_table("dropped")
+run_sql("DROP TABLE traffic.dropped")
+create_table("wide", 6)
+assert traffic.load_rows(-1, two_phase_commit="true") == "Success"
+assert (
+    send_load("traffic", "wide", {}, "".join(f"{k}\t{k:0100}\n" for k in range(WIDE_ROW_COUNT)))[
+        "Status"
+    ]
+    == "Success"
+)
+run_checks(
+    check_publish_timeout,
+    check_load_memory,
+    check_slow_readers,
+    check_cancellation,
+    check_connection_limit,
+    check_expiry,
+    check_lost_replicas,
+    clients.stop_and_check,
+)
+exit_with_counts()
