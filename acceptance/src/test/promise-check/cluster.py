@@ -230,7 +230,7 @@ def export_for_rollback(master):
     kill_members([name for name in COORDINATOR_NAMES if name != master])
     result = run_command("export", "--allow-stale", "--output", manifest_file, name=master)
     kill_members([master])
-    last_line = (result.stderr + result.stdout).splitlines()[-1]
+    last_line = result.stdout.splitlines()[-1]
     assert f"master_address={get_address(master)}" in last_line, last_line
     return manifest_file, last_line
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -137,11 +138,9 @@ def check_simulator():
         )
 
     run_simulator("--seeds", "8", YARDMASTER_SKIP_BUILD="")
-    # Identity hashes and the summary's wall time are no part of the run.
+    # Identity hashes of Java objects differ between processes.
     first, repeated, other = [
-        re.sub(
-            rb"@\w+", b"", run_simulator("--trace", seed, YARDMASTER_SKIP_BUILD="1")
-        ).splitlines()[:-1]
+        re.sub(rb"@\w+", b"", run_simulator("--trace", seed, YARDMASTER_SKIP_BUILD="1"))
         for seed in ("42", "42", "43")
     ]
     check_equal(

@@ -207,8 +207,7 @@ check_equal(
     {"NOT_FENCED", "UNEXPLAINED_VERSION"},
 )
 cluster.bootstrap_voters()
-run_sql("CREATE USER analyst")
-run_sql("GRANT DROP_PRIV ON *.* TO analyst")
+run_sql("CREATE USER analyst DEFAULT ROLE 'admin'")
 check_abandoned_fence()
 old_labels = select_lines(rehearsal_lines, "label")
 check_adoption(

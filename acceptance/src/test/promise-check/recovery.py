@@ -6,23 +6,13 @@ import threading
 import time
 
 import cluster
-from client import run_sql, send_load
 from cluster import run_command
+from traffic import ROW_COUNT, count_rows, create_table, load_rows
 
-ROW_COUNT = 12
 # The nodes can still hold tables that the previous step has just dropped.
 RECOVERY_OPTIONS = ["--recover", "--accept", "UNKNOWN_PARTITION"]
 MANIFEST = cluster.WORK_DIRECTORY / "manifest.jsonl"
 load_ids, statuses, stop = itertools.count(1), {}, threading.Event()
-
-
-def load_rows(load_id):
-    return send_load(
-        "recovered",
-        "t",
-        {"label": f"l{load_id}"},
-        "".join(f"{n % 3}\t{load_id}\t{n}\n" for n in range(ROW_COUNT)),
-    )["Status"]
 
 
 def send_loads():
@@ -31,11 +21,7 @@ def send_loads():
         statuses[load_id] = load_rows(load_id)
 
 
-run_sql("CREATE DATABASE recovered")
-run_sql(
-    "CREATE TABLE recovered.t (n INT NOT NULL, id INT, v INT) DUPLICATE KEY(n, id) PARTITION"
-    " BY RANGE(n) (FROM (0) TO (3) INTERVAL 1) DISTRIBUTED BY HASH(v) BUCKETS 2"
-)
+create_table()
 assert load_rows(0) == "Success"
 threads = [threading.Thread(target=send_loads, daemon=True) for _ in range(6)]
 for thread in threads:
@@ -53,12 +39,12 @@ cluster.bootstrap_voters()
 for step in ["fence"], ["check", *RECOVERY_OPTIONS], ["run", *RECOVERY_OPTIONS]:
     run_command("adopt", *step, "--manifest", MANIFEST)
 cluster.wait_for_nodes()
-row_counts = dict(run_sql("SELECT id, count(*) FROM recovered.t GROUP BY id"))
+row_counts = count_rows()
 acknowledged = {load_id for load_id, status in statuses.items() if status == "Success"}
 lost, partial = (
     acknowledged - set(row_counts),
     {load_id for load_id, count in row_counts.items() if count != ROW_COUNT},
 )
 print(f"acknowledged={len(acknowledged)} lost={sorted(lost)} partial={sorted(partial)}")
-assert (load_rows(0), load_rows(next(load_ids))) == ("Label Already Exists", "Success")
+assert (load_rows(0), load_rows(next(load_ids))) == ("FINISHED", "Success")
 sys.exit(bool(lost or partial))

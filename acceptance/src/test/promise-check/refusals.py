@@ -68,11 +68,11 @@ def check_publish_timeout():
         time.sleep(0.3)
 
     headers, index = {"label": "late"}, (get_index(master) + 1) % len(VOTERS)
-    check_equal(
-        "reply",
-        get_status(send_load("traffic", "unpublished", headers, generate_body(), index)),
-        "Publish Timeout",
-    )
+    load = executor.submit(send_load, "traffic", "unpublished", headers, generate_body(), index)
+    check_within("the commit", lambda: fetch_load_state("traffic", "late") == "COMMITTED", 20)
+    # The master hands over after a few seconds, and its successor must not publish either.
+    cluster.block_pairs([(voter, node) for voter in VOTERS for node in NODES])
+    check_equal("reply", get_status(load.result()), "Publish Timeout")
     check_equal(
         "reply to the retry",
         get_status(send_load("traffic", "unpublished", headers, "2\ta")),
