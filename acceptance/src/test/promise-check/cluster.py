@@ -32,7 +32,7 @@ NODES = [f"storage-{index}" for index in range(5)]
 MEMBERS = COORDINATOR_NAMES + NODES
 # The other nodes are added under load, so that the rebalancer has work.
 INITIAL_NODES = NODES[:3]
-child_processes, clock_offsets = {}, {}
+clock_offsets = {}
 
 
 def get_index(name):
@@ -74,7 +74,7 @@ def wait_until(condition, description, timeout=120):
 
 def start_process(name, command, environment):
     with open(DIRECTORY / f"{name}.log", "a") as log:
-        process = child_processes[name] = subprocess.Popen(
+        process = subprocess.Popen(
             command,
             cwd=DIRECTORY,
             stdin=subprocess.DEVNULL,

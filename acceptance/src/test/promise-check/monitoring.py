@@ -133,8 +133,9 @@ def check_endpoints():
         check_equal("console epoch", overview["epoch"], fetch_node_info(NODES[0]).epoch)
     check_equal("names in /metrics", re.findall("traffic|parcels|observer_user", metrics), [])
     guides = "".join(file.read_text() for file in CHECKOUT.glob("docs/*.md"))
-    for name in set(re.findall(r"`((?:yardmaster|jvm)_\w+)`", guides)):
+    for name in set(re.findall(r"`((?:yardmaster|jvm)_\w+)", guides)):
         check_equal(f"{name} is exported", f"\n{name}" in metrics, True)
+    check_equal("metrics without a description", re.findall(r"# HELP (\w+) *\n", metrics), [])
     for headers in {}, format_credentials("observer_user"):
         check_equal(
             "console data without ADMIN_PRIV",

@@ -141,6 +141,14 @@ def check_slow_readers():
     )
 
 
+def check_large_sorts():
+    """Each sort holds over 40 MB, and the coordinator has about 150 MB for all queries."""
+    text = "SELECT max(n), max(length(x)) FROM (SELECT x, row_number() OVER (ORDER BY x) n FROM (SELECT repeat(s, 2) x FROM wide) a) b"
+    map_concurrently(
+        lambda _: check_sql(connect_uncached(), text, [(WIDE_ROW_COUNT, 200)]), range(6)
+    )
+
+
 def check_cancellation():
     connection, idle_connection = (
         connect_uncached(),
@@ -267,6 +275,7 @@ run_checks(
     check_publish_timeout,
     check_load_memory,
     check_slow_readers,
+    check_large_sorts,
     check_cancellation,
     check_connection_limit,
     check_expiry,

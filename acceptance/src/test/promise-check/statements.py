@@ -64,6 +64,18 @@ def check_prepared_statements():
     check_equal("prepared statements", output.split(), ["ServerPreparedStatement"] + ["true"] * 3)
 
 
+def check_character_sets():
+    connection = connect(1, database="traffic")
+    connection.set_charset("latin1")
+    check_sql(connection, "CREATE TABLE texts AS SELECT 1 AS k, 'é€' AS s")
+    for reader in root, connection:
+        check_sql(reader, "SELECT s, length(s) FROM texts", [("é€", 5)])
+    check_sql(root, "INSERT INTO texts VALUES (2, '😀')")
+    check_sql(connection, "SELECT s FROM texts", 1366)
+    # latin1_swedish_ci in the handshake selects ascii.
+    check_sql(connect(1, charset="latin1"), "SELECT s FROM traffic.texts WHERE k = 1", 1366)
+
+
 def check_result_cache():
     """Needs exact counters, so it runs without the background traffic."""
 
@@ -141,6 +153,7 @@ run_checks(
     check_listed_statements,
     check_table_definitions,
     check_prepared_statements,
+    check_character_sets,
     check_load_headers,
     check_endpoints,
     clients.stop_and_check,
