@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -138,10 +137,8 @@ def check_simulator():
         )
 
     run_simulator("--seeds", "8", YARDMASTER_SKIP_BUILD="")
-    # Identity hashes of Java objects differ between processes.
     first, repeated, other = [
-        re.sub(rb"@\w+", b"", run_simulator("--trace", seed, YARDMASTER_SKIP_BUILD="1"))
-        for seed in ("42", "42", "43")
+        run_simulator("--trace", seed, YARDMASTER_SKIP_BUILD="1") for seed in ("42", "42", "43")
     ]
     check_equal(
         "equal traces of (the same seed, another seed)",

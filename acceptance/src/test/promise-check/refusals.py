@@ -142,10 +142,13 @@ def check_slow_readers():
 
 
 def check_large_sorts():
-    """Each sort holds over 40 MB, and the coordinator has about 150 MB for all queries."""
-    text = "SELECT max(n), max(length(x)) FROM (SELECT x, row_number() OVER (ORDER BY x) n FROM (SELECT repeat(s, 2) x FROM wide) a) b"
+    """One sort fits in the coordinator's query memory, and six do not."""
+    text = (
+        "SELECT max(n), max(length(s))"
+        " FROM (SELECT s, row_number() OVER (ORDER BY s) n FROM wide) numbered"
+    )
     map_concurrently(
-        lambda _: check_sql(connect_uncached(), text, [(WIDE_ROW_COUNT, 200)]), range(6)
+        lambda _: check_sql(connect_uncached(), text, [(WIDE_ROW_COUNT, 100)]), range(6)
     )
 
 
