@@ -4,13 +4,46 @@
 
 The project's checkers were written with the code, and may share its wrong assumptions. This check
 was designed from the documents, and later extended, each time by a model that had written none of
-the code. It has its own clients (Python, PyMySQL, raw HTTP), network proxy and checker.
+the code. It has its own clients (Python, PyMySQL, raw HTTP, the storage protocol), network proxy and
+checker.
 
 ```sh
-acceptance/src/test/promise-check/run /tmp/promise-check   # about 9 minutes; not part of CI
+acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The whole check last ran on `8d62898`, once, and passed. Earlier runs found the defects listed below.
+The script's header lists the ten parts and what they need. Each has passed on `2d1700c` or
+`3120e1d`; see [the third check](#runs-of-the-third-check).
+
+## Pages and their checks
+
+A name in code font is a part. Reference pages are sampled: not every sentence has an assertion.
+
+| Page | Checked | Not checked |
+|---|---|---|
+| The brief, README, promises | The five promises, as in the next table (`three-voters`, `five-voters`). `Publish Timeout`, lost replica majorities and overload (`refusals`). No voter majority (`monitoring`). The `curl` line (`commands`). | `demo`, which chooses its own ports; `bin/test` |
+| architecture | The load and query paths, by their effects: a bad row fails only its load, shared transactions keep their labels, observers serve, replicas are repaired (`three-voters`, `five-voters`). | Module rules, threads, the number of round trips, and that nothing waits for a report |
+| benchmark, fault-testing | One run of 15 s with kills and pauses: exit status, report fields, verified answers and refused stale orders (`commands`). | Other scenarios, the traffic's shape, the soak, and whether the benchmark's checker is sound |
+| cli | `cluster start`, `status` and `stop` with killed, emptied and paused members; one-line errors (`commands`). Other parts use every other command but `demo`. | Default ports; heaps of large clusters |
+| compatibility | PyMySQL, `mariadb`, Connector/J's server-side prepared statements, character sets, variables, transactions and most error numbers (`statements`, `answers`). Timeouts and `max_connections` (`refusals`). | Other clients, packet and token limits, and every statement about Doris |
+| cut-over | `cut-over`, under load, from and back to a coordinator written for the check: rehearsal, preload, an abandoned fence, all 7 errors, 3 risks, pending transactions, `adopt abort`, and a node that returns with a later version. `export` runs the rollback's export twice under the full history. | An interrupted command, `--node`, `UNSAMPLED_NODE`, `UNLISTED_REPLICA`, and rollback with one voter. The independent coordinator has one DUPLICATE table. |
+| deployment | Bootstrap, secret files and `/api/ready` (`security`, `monitoring`). Empty voters create no cluster (`commands`). | The release archive, systemd, load balancers, several machines |
+| engine | Only through the answers of queries (`answers`). | Its interfaces and limits |
+| journal | Elections, membership, observers, and old, empty, torn, damaged and full disks; a recovering voter while another is silent (`three-voters`, `five-voters`). `force-recovery` (`monitoring`). | A label index above 64 MiB; log lines |
+| loading | Every reply, order, two-phase commit, input forms and most headers and endpoints (`three-voters`, `answers`, `statements`). Exhausted load memory and expired pre-commits (`refusals`). | Connectors, `lz4`, the shares of load memory, version throttling, HTTP connection limits |
+| manifest | Every line type is written from the page and adopted. An export is read the same way. Unknown fields and versions are refused (`cut-over`). | Racks, the recycle bin, replica states and `credentials` |
+| monitoring | A real Prometheus fires 13 alerts for their faults, under load, and 11 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Three thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
+| operations | Adding, decommissioning, dropping, moving the master and draining (`three-voters`, `five-voters`, `answers`). Listings and refused removals (`statements`). `KILL` and relief of full disks (`refusals`). | Racks, the balance of 5% and 10%, `drain_timeout`, exit statuses |
+| performance | Nothing. | Every figure |
+| queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, memory limits and cancellation (`refusals`). | Shuffles of large inputs, hedging rates, fairness between users, TPC-H |
+| recovery | All journals are lost under load, and restored from an older manifest (`answers`). | Most rows of "What is kept and what is lost"; adding a later partition |
+| security | TLS on the client and peer ports, wrong secrets and certificates, password forms, host patterns, roles, login throttling, both logs, and no clear password in any file (`security`). Privileges (`answers`). | The refusal to start on other addresses than loopback; a wrong storage token; the hash parameters |
+| settings | The page equals the command's output; unknown and invalid values are refused (`commands`). | The effect of most settings |
+| simulator | Eight seeds pass, and a seed repeats its trace exactly (`commands`). | Its models and rules |
+| sql, tables | About 100 statements in `statements.txt`, and `SHOW CREATE TABLE` (`statements`). Random queries, conversions and DDL races (`answers`). Key models under faults (`three-voters`). | Most functions and limits; the expiry of dynamic partitions |
+| storage-node | Recovery after kills, the exit on a failed write, and quotas (`three-voters`, `five-voters`, `refusals`). The lock, a damaged checkpoint and invalid settings (`commands`). | Damaged data blocks; its limits |
+
+Also not checked: real power loss (the check writes the torn record), `ENOSPC` (a full disk is a file
+size limit or a quota), large tables or clusters, and every figure about speed.
 
 ## Promises and their checks
 
@@ -19,7 +52,7 @@ The whole check last ran on `8d62898`, once, and passed. Earlier runs found the 
 | 1. An acknowledged load is durable and seen | Every query that starts after `Success` or `FINISHED` contains the label, on any coordinator. At the end all replicas are equal. |
 | 2. A label takes effect at most once | Up to three attempts of a label race on random coordinators and three tables, each with different rows. No answer has two. |
 | 3. Whole loads, one version, never backward | Each load's count and sum are exact. Answers are ordered by inclusion and by real time. Loads with one `TxnId` appear together. |
-| 4. A stale master changes nothing | Only through its effects: the other checks hold when a paused master resumes, and when the held-back orders of one that was cut off arrive. |
+| 4. A stale master changes nothing | Fenced nodes answer `STALE_EPOCH` to a heartbeat and to all seven kinds of order, and keep their replicas and versions. The other checks hold when a paused master resumes, and when the held-back orders of one that was cut off arrive. |
 | 5. Failure is reported | The rows of an attempt that got `Fail` or `Label Already Exists` never appear. Those of `Publish Timeout` do. |
 | A sender's loads apply in order, also pipelined | Nine senders compare their own keys with a model: upserts, partial updates, deletes, mixed column lists, sequence columns and aggregates, in shared tables. Small loads alternate with backfills into 17 partitions and loads of 30,000 rows. |
 | No update is lost | Two clients increment a pair of counters, which stay equal and within the acknowledged and the attempted count. |
@@ -32,6 +65,70 @@ The whole check last ran on `8d62898`, once, and passed. Earlier runs found the 
 | A coordinator drains | A streaming load succeeds across SIGTERM and `DROP FOLLOWER`. After a refused removal, the coordinator serves again. |
 | Query overload is refused | Each query of 300 connections gets the right answer or error 1041. |
 | Privileges, limits, error numbers, RECOVER | 148 assertions from the guides' sentences. |
+
+## Runs of the third check
+
+The first two checks had not read eight of the pages. The third kept their steps as `three-voters` and
+`answers`, and added eight parts. All ten ran one after the other on `2d1700c`, on a busy 8-core VM.
+In the script's two sequences, these times add up to 10 and 11 minutes.
+
+| Part | Seconds | Counts | Result |
+|---|---|---|---|
+| `three-voters` | 214 | 35 faults, 5,009 load attempts, 2,240 keyed writes, 11,221 answers | Passed |
+| `five-voters` | 250 | 29 faults, 3,501 load attempts, 1,391 keyed writes, 11,441 answers | Passed |
+| `export` | 89 | 2 adoptions, 4,342 load attempts, 1,102 keyed writes, 2,458 answers | Passed |
+| `answers` | 146 | 6,780 queries, 94,407 values, 2,823 racing loads, 148 assertions | Passed |
+| `cut-over` | 93 | 54 assertions, 527 loads | Passed |
+| `monitoring` | 117 | 60 assertions, 915 loads | Passed |
+| `refusals` | 94 | 51 assertions, 578 loads | **Failed** by the check's mistake below; passed on `3120e1d` |
+| `security` | 54 | 70 assertions, 321 loads | Passed |
+| `statements` | 24 | 158 assertions, 142 loads | Passed |
+| `commands` | 138 | 23 assertions, 95 loads | Passed, also on `3120e1d` |
+
+`five-voters` has two observers. It kills, pauses and splits off the master together with a follower,
+empties the master's disk while another voter is paused, and sets clocks two days ahead and back. The
+last six parts have lighter traffic: three senders and one reader, whose every answer is checked.
+
+### Findings
+
+All were found on `46b38c8`. None lost data or gave a wrong answer.
+
+| Finding | Outcome |
+|---|---|
+| **`RepairStalled` did not fire in its runbook's case.** With no node to take a replica, the repair counted as finished, so 0 tablets were pending while all lacked a replica. | Fixed in `1f8f2ff` |
+| **The built-in role `admin` could not be granted.** Replay knew only stored roles. | Fixed in `ce270ec` |
+| **Busy partitions stayed on full disks.** With two of three nodes full and two empty ones added, loads into the busy table stalled for 85 s. | Fixed in `0449923`; the same wait is now 2 to 3 s |
+| `export` wrote its result, which a rollback needs, to standard error. | Fixed in `389dcb6` |
+| An adoption merges accounts; the guide said that it replaces them. | Documented in `389dcb6` |
+| `SHOW PROCESSLIST` covers one coordinator; the guide implied the cluster. | Documented in `2d1700c` |
+| Two traces of one simulator seed differed in identity hashes. | Fixed in `8f7de60` |
+
+The check follows the corrected guides in the two documented cases. Its own mistakes were these. The
+model that wrote the check corrected them, and no other has reviewed the corrections.
+
+- It expected `Publish Timeout` from cutting off the master from the nodes. The master hands over
+  after about 6 s, and the load succeeds. All voters are now cut off after the commit.
+- Each of its six concurrent sorts needed 137 MB, above one query's limit of 107 MB, so error 1037 was
+  right. The sorted strings are now half as long.
+- It waited 40 s for `PublishStuck`, whose threshold is 60 s. The threshold is now moved to 5 s.
+- It started a node in the wrong working directory, misread one field of the benchmark's report, did
+  not count the ellipsis of a cut audit text, and expected an error number that no guide promises.
+
+### Each new part can fail
+
+Each part ran once with `PROMISE_CHECK_LIB` set to a copy of the jars with one-line defects. The first
+defect had a copy of its own, and the others shared one.
+
+| Part | Defect | Reported |
+|---|---|---|
+| `five-voters` | One observer skips the read barrier | 279 `STALE_OR_LOST`, 8 `WENT_BACKWARD`, and six other kinds |
+| `export` | The export omits labels that end in 7 | 49 `LABEL_TWICE` |
+| `cut-over` | The same | Old labels load again after the rollback |
+| `monitoring` | The count of live nodes is constant | `NodeDead` does not fire |
+| `refusals` | `Publish Timeout` is answered as `Success` | That reply, and an acknowledged load missing from three answers |
+| `security` | Statements are not redacted | The password is in a log |
+| `statements` | `transaction_read_only` is ignored | The write, and its row |
+| `commands` | A paused member's role has another name | That role |
 
 ## Runs of the second check
 
@@ -149,13 +246,3 @@ coordinator, so long pauses had little traffic. Later runs send to it only at th
 | Simulator, removals from an uncreated partition (`a3a9f65`) | As strict: the same commit checks that nothing commits into such a partition. |
 | Fencing check (`27f4daa`) | As strict: the comparison is the same, and only the new master is held back. The cause of the original failure is inferred. A clone that outlasts the 2 s wait can still raise a false alarm. The shared test cluster no longer rebalances, so its tests no longer meet moves. |
 | `MaintenanceTest` (`0b00912`) | **Weaker.** It no longer drops a running master; the guide was changed instead of the system. The last run above did that once: nothing was lost or stale, but 5 load attempts and 8 queries failed at the read barrier's timeout. Since `fc25980`, a dropped coordinator drains. |
-
-## Not checked
-
-- Real power loss, full disks and skewed clocks. The torn record is written by the check.
-- The nodes' refusal of stale orders itself, which clients cannot see.
-- Observers, five voters, TLS, prepared statements, connectors, and several machines.
-- Exhausted load memory, slow readers, and large tables or clusters.
-- Cut-over from another coordinator, monitoring, the audit log, and every figure about speed.
-- `Publish Timeout` on the last commit: among the second check's labeled attempts, it occurred only
-  twice, on `17b9e64`.
