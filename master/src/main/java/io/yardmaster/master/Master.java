@@ -27,7 +27,6 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.EncodedReport;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +50,6 @@ public final class Master implements LeadershipListener {
 
   private final MasterEnvironment environment;
   private final Map<Long, CompletableFuture<?>> unansweredReplies = new LinkedHashMap<>();
-
-  /** The calls that arrived while the term's first record was in flight. */
-  private final List<Runnable> earlyCalls = new ArrayList<>();
 
   private long nextCallId;
   private @Nullable Term term;
@@ -132,7 +128,6 @@ public final class Master implements LeadershipListener {
         _ -> {
           logger.info("This coordinator is the master in epoch={}", newTerm.getImage().epoch());
           activeMaster = new ActiveMaster(newTerm);
-          dispatchEarlyCalls();
         });
   }
 
@@ -153,13 +148,6 @@ public final class Master implements LeadershipListener {
     activeMaster = null;
     List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
-    dispatchEarlyCalls();
-  }
-
-  private void dispatchEarlyCalls() {
-    List<Runnable> calls = List.copyOf(earlyCalls);
-    earlyCalls.clear();
-    calls.forEach(Runnable::run);
   }
 
   private <Q extends MessageLite, R extends MessageLite> void register(
@@ -179,11 +167,7 @@ public final class Master implements LeadershipListener {
       Handler<Q, R> handler, Q request, CompletableFuture<R> callerReply) {
     ActiveMaster master = activeMaster;
     if (master == null) {
-      if (term == null) {
-        refuseAsNotMaster(callerReply);
-      } else {
-        earlyCalls.add(() -> dispatchRequest(handler, request, callerReply));
-      }
+      refuseAsNotMaster(callerReply);
       return;
     }
     // Only the loop completes this future, whereas the caller's can time out on any thread.
