@@ -28,6 +28,23 @@ Later runs of 30 s each had a load p99 of 518, 511 and 752 ms at 1,000, 2,000 an
 all nodes report at once, stalled loads for 1,137, 1,585 and 2,667 ms at those rates. We disabled the driver's replica audit for
 them. On one hot table the baseline reaches the rowset limit and refuses most loads.
 
+## Report storms and slow compaction
+
+`--profile customer --seed 33 --warm-up-seconds 45`, one run each.
+
+| Scenario | Load p50, p99 ms | Query p50, p99 ms | Longest stall, ms |
+|---|---|---|---|
+| `steady`, 40 s, on a contended host | 585, 1,205 | 151, 608 | 514 |
+| `report-storm`, 40 s | 219, 812 | 62, 387 | 476 |
+
+Neither had a refusal or a violation. **The report storm does not reproduce:** its p99 is within the range of the steady runs.
+The baseline already compares reports off the event loop, and has no lock for which a load could wait.
+
+**Slow compaction does.** In `slow-compaction` a replica reached the limit of 1,000 rowsets within 90 s. After 150 s, 5,833 of
+about 10,000 loads had finished, none of them in the last 20 s, with 33,375 refusals of loads and 703 of queries. Half of the
+load refusals were `TOO_MANY_VERSIONS`, and half named a partition whose visible version had stalled. The run's time limit ended the
+history check, so it has no percentiles and its answers are unchecked.
+
 ## The first bottleneck
 
 Node CPU, through the number of calls. We had expected the master's publish fan-out or the journal, but no coordinator

@@ -147,7 +147,7 @@ which merge eight of its versions a second. The runs were too short for rebalanc
 **The burst.** Its CPU profile on a small cluster is flat, but JFR showed the release of a reservation
 blocked nine times, for up to 519 ms, on the admission lock. The likely cause is a queue of virtual
 threads on that monitor, each waiting for a carrier. Admission and the forward watchdog now take no
-lock (c286970). The gain is not measured: the VM failed during that comparison.
+lock (c286970). [Round 4](#round-4-each-change-by-itself) found no gain.
 
 **Pausing a large load** for three times each chunk's write time, while small loads run, is in f0dad31
 and was removed in 791c803. Small cluster, three alternating runs, p50 in ms:
@@ -158,6 +158,29 @@ and was removed in 791c803. Small cluster, three alternating runs, p50 in ms:
 | With pauses | 39, 51, 91 | 107, 103, 107 | 3,608, 3,741, 3,195 |
 
 A large load still about doubles the median of small ones when all share one machine's cores and disk.
+
+## Round 4: each change by itself
+
+`--profile customer --tablets 36000` on 32-core VMs, at 46b38c8 with a temporary patch that disables one change in a running
+cluster. Windows of 3 to 6 s alternated, without a violation. Semicolons separate clusters. The VM of the figures in
+brackets waited for its host for over a quarter of its CPU time.
+
+| Change and traffic | | Load p50, ms | Load p99, ms |
+|---|---|---|---|
+| Encoding off the event loop; 300 extra columns | On | 43, 80, 72; 60, 69, 78; 53, 85, 61 | 143, 314, 297; 204, 407, 534; 137, 354, 384 |
+| | Off | 106, 87, 109; 68, 65, 160; 76, 61, 93 | 324, 349, 880; 209, 168, 757; 280, 340, 374 |
+| Admission and watchdog without locks; 8,000 loads at once | On | 749, 930, 1,217; 1,876, 2,344, 1,075; [1,508] | 1,076, 1,312, 1,898; 2,902, 4,762, 1,466; [2,350] |
+| | Off | 1,333, 963, 929; 1,517, 537, 850 | 1,809, 1,414, 1,543; 2,340, 1,525, 1,167 |
+| The backfill queue; a backfill of the hottest table every 2 s, unlimited compaction | On | 28, 119, 23; [30, 474, 947] | 111, 822, 66; [171, 1,412, 2,115] |
+| | Off | 42, 21, 21; [25, 24, 263] | 211, 49, 58; [87, 104, 642] |
+
+- **Encoding** off the loop lowered the p50 in seven of nine adjacent pairs, from a median of 87 ms to 69. The p99, 340 against 314,
+  is not resolved. The coordinators used 2.2 to 3.2 cores either way.
+- **The locks** cost nothing that we could measure; the switch put monitors around the present code. The 519 ms of round 3 came from
+  a VM with several runnable threads for each core. The version without locks is no longer, so reverting it would remove no code.
+- **The backfill queue** shows no gain, and is a candidate for removal. These backfills have 20 rows a partition, and one above
+  1 MiB joins no group anyway. With default compaction, the p99 of four windows in the order off, on, on, off was 144, 332, 560 and
+  1,184 ms. It follows the time and not the switch, probably because the backfills' rowsets raised the whole cluster's interval.
 
 ## Reading the connectors
 
