@@ -51,7 +51,7 @@ We had expected each change to save a backoff of up to 320 ms. Together they sav
 |---|---|---|---|
 | `ConnectionWarmer` | 40 and 140 ms at the median, with overlapping ranges | Two idle connections per node on each follower | Kept |
 | Holding calls | None | 16 lines | Removed in b4c2828 |
-| `OrderGate` | None at the median; the two worst kills without it were late in the run | One class, and a set look-up per order | Kept, unproven. Slow node disks, which delay the first heartbeat, were not run. |
+| `OrderGate` | None resolved | One class, and a set look-up per order | Kept, because since 4cfbeec, which these runs precede, it triggers a node's deferred first heartbeat |
 | The probe's wait | None after a kill; perhaps 150 ms after half of the pauses | One line | Kept |
 
 `MasterWarmUp` was not run again, so its only figures are those of [six starved nodes](failover-time.md#cold-code).

@@ -61,9 +61,17 @@ which the switch bypassed, so the next step is a profile, and then a design with
 
 ### Grouping by partition instead of a union
 
-No gain ([result-cache.md](result-cache.md), 5dc8baa). At 1,500 queries a second, two windows of 5 s had a query p99 of 24 and 28 ms
+No gain on 300 nodes ([result-cache.md](result-cache.md), 5dc8baa). At 1,500 queries a second, two windows of 5 s had a query p99 of 24 and 28 ms
 and 8.5 and 9.1 node cores; with the union, 27 and 27 ms and 8.8 and 8.6 cores. In a burst the p99 was 307 and 376 ms, against 342
-and 303. `PartitionTagging.tryGroupByPartition` is a candidate for removal.
+and 303.
+
+We nearly removed it, but among 300 nodes few calls should cover two partitions. So we also ran `--profile ci`, with 6 nodes, at 150
+queries a second and 1,500 loads a minute: one cluster on a busy 8-core VM, still compiling, in windows of 7 s. It gains there, and stays.
+
+| | Query p50, ms | Query p99, ms | Nodes, cores |
+|---|---|---|---|
+| **Grouping** | 55, 49, 34, 20, 28, 22 | 211, 166, 120, 99, 89, 96 | 1.09, 1.09, 0.69, 0.60, 0.55, 0.65 |
+| Union | 77, 51, 46, 33, 36, 27 | 235, 217, 171, 114, 104, 97 | 0.81, 1.13, 0.93, 0.70, 0.78, 0.76 |
 
 ### The pruning tree
 
