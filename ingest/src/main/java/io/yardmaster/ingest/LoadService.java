@@ -36,14 +36,11 @@ import java.util.random.RandomGenerator;
  */
 public final class LoadService {
 
-  /** Updates of the last week stay below this. */
-  private static final int MIN_BACKFILL_PARTITION_COUNT = 16;
-
   private final TransactionContext context;
   private final LoadAdmission admission;
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
-  private final GroupCommitter backfillCommitter;
+
   private final LoadGatherer gatherer;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
@@ -69,8 +66,7 @@ public final class LoadService {
     context = new TransactionContext(cluster, loop, workers, budget);
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, budget);
-    backfillCommitter = new GroupCommitter(context, budget);
-    gatherer = new LoadGatherer(context, this::commitInGroup, this::commitForwardedLoad);
+    gatherer = new LoadGatherer(context, groupCommitter, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -133,13 +129,7 @@ public final class LoadService {
     long tableId = load.schema().tableId();
     LoadAdmission.Reservation reservation = admission.openReservation(tableId, "table:" + tableId);
     reservation.growTo(LoadMemory.estimateGroupedBytes(load.rows().byteCount()));
-    return commitInGroup(load).whenComplete((_, _) -> reservation.release());
-  }
-
-  /** In the same queue, a backfill would make every load into its table wait for its write. */
-  private CompletableFuture<LoadResult> commitInGroup(BufferedLoad load) {
-    boolean isBackfill = load.getPartitionIds().size() >= MIN_BACKFILL_PARTITION_COUNT;
-    return (isBackfill ? backfillCommitter : groupCommitter).commitLoad(load);
+    return groupCommitter.commitLoad(load).whenComplete((_, _) -> reservation.release());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -25,7 +25,7 @@ final class PartitionTagging {
   private PartitionTagging() {}
 
   /**
-   * Returns a plan that also groups by partition, which costs the node far less than a union.
+   * Returns a plan that also groups by partition, which costs the node less CPU than a union.
    * Returns null unless {@code nodes} are a scan, filters and projections, and an aggregate with
    * groups.
    */
