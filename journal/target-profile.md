@@ -113,3 +113,9 @@ Separate databases of 180,000 tablets on the first cluster, with the same traffi
 
 Small groups spread a hot partition's compaction, which halves the load p99. They cost 70% more CPU on the nodes, and raise
 the other three latencies by 60 to 85%.
+
+## Ten minutes
+
+Two questions remained, and both need the same 20 machines. Does the highest rowset count level off, now that one saturated
+replica counts half? And do [spaced first heartbeats](failover-time.md#spacing-the-first-heartbeats) help where each machine has
+its own disk?
