@@ -26,6 +26,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [The Raft library, and what it took to trust it](raft-library.md)
 - [What we assumed of SOFAJRaft, RocksDB, Netty and the MySQL protocol](library-assumptions.md)
 - [Where the time of a failover goes](failover-time.md)
+- [What each failover change gains by itself](failover-changes.md)
 - [A coordinator that returns, and one that leaves](coordinator-restart.md)
 - [Transport: length-prefixed frames, and one connection per traffic class](transport.md)
 - [A voter that returns with an empty, old or damaged disk](voter-amnesia.md)
@@ -41,6 +42,8 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Reading loads: threads, parsers and ambiguous files](load-input.md)
 - [Group commit that keeps labels](group-commit.md)
 - [The version budget](version-budget.md)
+- [What the limit on concurrent groups gains](concurrency-limit.md)
+- [Sixty thousand loads a minute, for ten minutes](sustained-rate.md)
 - [Load shapes that the benchmark lacked](load-shapes.md)
 - [UPDATE without lost updates](update-conflicts.md)
 

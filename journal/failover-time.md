@@ -45,7 +45,7 @@ second, probably because a slow member had not yet read its granted pre-vote whe
 | A healthy follower failed its peers' probes while it knew no leader. Their forwarded loads were then written twice, and the label conflicts aborted whole groups. | loads | The probe waits for the election. |
 | About 280 classes and lambdas were loaded one after another, most on the master's loop. | CPU contention | `MasterWarmUp` |
 
-The first four were not measured one by one. Reports were a wrong guess: only their envelope is decoded on an I/O thread, and one
+The first four were [later measured one by one](failover-changes.md), and holding commits was removed. Reports were a wrong guess: only their envelope is decoded on an I/O thread, and one
 background thread compares them. Nothing on the loop scans the tablets at the start of a term.
 
 ### Cold code
@@ -82,3 +82,33 @@ On ceb1c54, two kills stalled loads for 523 and 556 ms on 300 nodes, and for 166
 1,160 ms against 688 and 857. So the 2 s of G5 hold, but its ratio of 1.5 is missed after a kill (2.8) and just reached after a
 pause. On one VM, 300 nodes share a disk and 32 cores for that fsync and for the report that each then builds; 1,000 nodes
 on 16 machines stalled for 449 ms.
+
+## Spacing the first heartbeats
+
+Of the three phases above, only the heartbeats' grows with the nodes. A node answers a new epoch with an fsync and then a full report
+(T2), in code that it seldom runs, and the waiting loads compete with 300 of those although they need a few dozen nodes.
+
+| Option | Verdict |
+|---|---|
+| Remove backoffs and new connections | The [first attempt](failover-changes.md): about 50 ms, within the noise |
+| At most 32 first heartbeats in flight, the needed nodes first | Rejected on paper. A report is built after the reply, so the limit would not pace it. |
+| **A node's first heartbeat leaves when an order needs it, and otherwise 3 ms after the previous one** | Chosen (4cfbeec), with all sent within a second (d2b5baa) |
+
+Alone, that would delay writes, which other coordinators send with the new epoch. So a write that gets `FUTURE_EPOCH` is repeated in
+the node's stored epoch. It is then the same as a write from before the failover: it only stages a rowset, and the new master's
+publish brings the heartbeat.
+
+Twelve kills on one `customer` cluster, alternating, with no violation:
+
+| Milliseconds | Longest stall | Slowest load | From the epoch until every node has heard it |
+|---|---|---|---|
+| All at once | 583, 416, 479, 331, 580, 329; median 447 | 747, 422, 528, 350, 655, 375 | 90-203 |
+| **Spaced** | 615, 379, 260, 291, 259, 330; median 310 | 803, 412, 365, 359, 288, 337 | 791-891 |
+
+The first of each row had a master with cold code. The cost is the last column. An idle node obeys the old master for up to a second
+longer, which S2 makes harmless, and `CREATE TABLE` waits for that second.
+
+**The reference rested on two kills.** With the customer's
+traffic on 6 nodes (`--nodes 6 --tablets 3600 --buckets 8,4,1`, unlimited compaction), six kills stalled for 220, 301, 338, 185, 273
+and 328 ms, and two pauses for 993 and 919. Against that median of 287 the ratio is 1.1, and against the earlier 166 and 218 it is 1.6.
+What remains is the same for any cluster: noticing the fault, the election, and the epoch's journal write.

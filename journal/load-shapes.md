@@ -64,8 +64,8 @@ second into one partition:
 At customer size with one table, 67 two-phase loads a second held the count at 716, with 13,954
 refusals, and some loads were still refused 30 s after the run. Grouped, the same traffic has 85 and
 154 ms. The groups' pacer now discounts rowsets that groups cannot have caused (680296a): in the
-model, micro-batches after a checkpoint of 300 writers take under 1 s. Under lasting two-phase
-overload they still wait up to 4 s.
+model, micro-batches after a checkpoint of 300 writers take under 1 s. Lasting two-phase
+overload needed [a second rule](version-budget.md#versions-that-groups-did-not-cause).
 
 ## Admission
 
@@ -178,7 +178,7 @@ brackets waited for its host for over a quarter of its CPU time.
   is not resolved. The coordinators used 2.2 to 3.2 cores either way.
 - **The locks** cost nothing that we could measure; the switch put monitors around the present code. The 519 ms of round 3 came from
   a VM with several runnable threads for each core. The version without locks is no longer, so reverting it would remove no code.
-- **The backfill queue** (161f42e) showed no gain, and was removed. These backfills have 20 rows a partition, and one above
+- **The backfill queue** (161f42e) showed no gain, and 401090c removed it. These backfills have 20 rows a partition, and one above
   1 MiB joins no group anyway. With default compaction, the p99 of four windows in the order off, on, on, off was 144, 332, 560 and
   1,184 ms. It follows the time and not the switch, probably because the backfills' rowsets raised the whole cluster's interval.
 

@@ -59,6 +59,16 @@ A second suspicion was wrong. A pre-commit that only one surviving voter has sta
 commits or aborts, but loads go on with the two live voters. We left that: the dead voter has the only other copy, and may return.
 A second failure in that time does stop the tablet's loads.
 
+## A full disk blocked its tablet
+
+A review found that a new replica on a full disk was retried for ever, and no other could be added meanwhile. The simulator had hidden
+it: its nodes accepted clones on a full disk, against C4. With that corrected, an existing test failed for a second reason. The planner
+always chose the first replica that was behind, so one whose node refused the clone kept the next from catching up, and loads stalled.
+
+A repair now remembers which nodes have refused, and goes on with the others. An empty new replica leaves a disk above the watermark if
+another node has room (4601fe1). The independent check found two more faults here: a tablet without any destination was not counted as
+pending, so `RepairStalled` could not fire (1f8f2ff), and busy partitions never left a full disk (0449923).
+
 ## Handing over when the master is cut off from the nodes
 
 A master that transfers leadership whenever most nodes are silent would pass it round in circles during a real outage of

@@ -43,6 +43,6 @@ partitions and never hit. Today's partition changes between most uses of an entr
 - A lifted fragment evaluates rows that the query excludes. An overflow in them falls back to the exact scan.
 - Several missing partitions are scanned with one call to each node. The first version sent a union with one branch for each;
   aggregates now group by `partition_id` instead (5dc8baa), so the node compiles one plan. The union remains for top-N and
-  joins. This change was not measured by itself.
+  joins. It [gains on few nodes](query-optimizations.md#grouping-by-partition-instead-of-a-union).
 - The key leaves out the version, and a newer version replaces the entry. With the version in the key, frequency-based
   eviction would keep dead versions of popular entries.

@@ -70,7 +70,7 @@ the busiest node's. Separate intervals also hid that from rebalancing: tables on
 full too, and all write loads looked equal.
 
 Now the master measures what saturated nodes merge, assumes the median for the others, and moves one interval until the
-cluster publishes 88% of the sum. A node above its capacity delays nobody. It builds a backlog, which grows by well under one
+cluster publishes 88% of the sum (later [87 to 94%](sustained-rate.md)). A node above its capacity delays nobody. It builds a backlog, which grows by well under one
 rowset per replica and second, and [rebalancing](placement.md) relieves it. If that cannot, the per-replica loop takes over
 at half weight. The move to the master also removed the election of a controlling coordinator.
 
@@ -96,7 +96,7 @@ Each step had a wrong guess in it:
 - A moved replica arrived with up to 1,132 rowsets, and the per-replica loop held its table at 4 s
   ([target-profile.md](target-profile.md)). It now ignores a jump of 128 or more.
 - With a quarter weight for a single replica, one node of the `target` profile passed 500 rowsets and was still rising. The
-  weight is a half since ceb1c54. That profile was not run again.
+  weight is a half since ceb1c54; [target-profile.md](target-profile.md#ten-minutes) has the effect.
 
 ## A limit on concurrent groups
 
@@ -105,28 +105,50 @@ queries wait in the same queues. A delay derived from measured latency was rejec
 sequential sender on slow disks. Instead a coordinator has at most eight tables between write and visibility. The rest wait,
 for up to 600 ms, where they share transactions.
 
-**Its gain is unproven.** The first three rows above do not resolve it. On `local` with 6 cores, unlimited compaction and 12,000
-loads a minute, three alternating runs had a load p99 of 152, 173 and 207 ms with it, and 251, 153 and 185 without. That load may
-have been too light to reach the limit. If a saturated machine shows no gain either, it should be removed.
+On `local` with 6 cores, unlimited compaction and 12,000 loads a minute, three alternating runs had a load p99 of 152, 173 and
+207 ms with it, and 251, 153 and 185 without. That load was too light to reach the limit.
+[On a saturated machine](concurrency-limit.md) it gains.
 
 ## Twice the rate on 300 nodes
 
 At 120,000 loads a minute nothing was refused, and p99 was about 1.1 s. Afterwards it was under a second within 4 s, but took 20 s
-to return to 0.8 s, where G10 allows 10. The first design took as long. The loop's gain sets that time, and the higher gain
-that we tried was unstable with slow compaction.
+to return to 0.8 s, where G10 allows 10. The first design took as long.
 
-## Ten minutes at 60,000
+No resource is short in that time. The interval has risen from 0.7 to 0.95 s, and the integrator takes it back with a time
+constant of 6 s. We compared controllers in a model of the benchmark's arrivals and grouping, without nodes or CPU. The figures are
+means of three seeds, and the waits are p99s in milliseconds.
 
-Three runs of two minutes had a p99 of 763 to 805 ms. One of ten minutes, on ceb1c54, had 1,071, which misses the goal.
+| Controller | Wait before; 5 and 10 s after the overload | Capacity used | Slow compaction: wait, capacity used |
+|---|---|---|---|
+| Gain 0.2 | 709; 862, 752 | 88% | 1,672, 87% |
+| Gain 0.4 | 719; 794, 698 | 88% | 1,790, 87% |
+| Gain 0.2, and the interval scaled by the square root of the arrival rate | 722; 702, 652 | 88% | 1,750, 87% |
+| **Gain 0.2 upward, 0.4 downward** (67cf26d) | 695; 779, 679 | 89% | 1,617, 90% |
 
-| From second | 0 | 120 | 240 | 360 | 420 | 450 | 570 |
-|---|---|---|---|---|---|---|---|
-| Load p99 of the median second, ms | 726 | 762 | 777 | 787 | 868 | 1,004 | 1,020 |
-| Query p99, likewise | 49 | 61 | 79 | 117 | 160 | 221 | 395 |
-| Highest rowset count | 92 | 95 | 73 | 32 | 43 | 28 | 24 |
+Scaling by the arrival rate recovers first. But half the loads come in jobs of 20, so that rate is noisy, and the waits in steady
+state and during the overload (1,031 against 972) are longer. It would also need every coordinator's load count. The asymmetric
+gain is one condition. It turns noise into a little more utilization.
 
-Compaction kept up throughout, and queries slowed first. The run adds 13 million rows to the few partitions that dashboards
-scan, so we infer that the scans took the CPU that the interval had left. A profile early in a shorter run had the nodes'
-request threads at 11.9 cores, their compactors at 2.1, all coordinator threads at 4.7 and no single one above 0.3. The disk
-was also near its watermark, which we did not rule out. The next attempts would be a shorter interval once the nodes are
-even, and cached results per tablet instead of per partition.
+On 300 nodes, two overloads in a row on each cluster; load p99 of the median second, in milliseconds:
+
+| Build | Last 10 s before | During, by 10 s | First 10 s after | Next 10 s |
+|---|---|---|---|---|
+| 2d1700c | 708 | 933-1,013 | 841 | 793 |
+| | 730 | 957-**7,825** | 982 | 916 |
+| 7d12169 | 741 | 961-1,127 | 817 | 782 |
+| | 737 | 985-1,053 | 822 | 882 |
+
+On 7d12169 the first 10 s are within 12% of the p99 before. Dashboards scan more rows by then, and it does not return all the way. With slow compaction 7d12169
+had a p99 of 1,347 ms, and merged 101% in the second half.
+
+The build of the second row had [collector pauses of about a second](sustained-rate.md#a-mistake-in-the-set-up) in its next run. The row shows
+what stalls do at twice the sustained rate. Probes failed, so forwarded loads were also committed locally; the driver repeated every
+load after a second; and the master was replaced. Nothing was lost or refused except one query, and the backlog was gone after 25 s,
+still under overload.
+
+## Versions that groups did not cause
+
+Under lasting two-phase overload a partition stays at 700 rowsets, and the term for a single replica held its micro-batches for
+seconds, although they cause one version in sixteen. The pacer now scales its level by the groups' share of the versions, once that is
+below a half (3120e1d). In `VersionGateTest`, one small load a second beside 50 two-phase loads waited 1,605 ms on average and 3,189
+at most. Now it does not wait, and the highest count is 698 instead of 694. This was not run on real nodes.
