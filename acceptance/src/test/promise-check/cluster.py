@@ -60,7 +60,7 @@ def get_pid(name):
         return None
 
 
-def wait_until(condition, description, timeout=120):
+def wait_until(condition, description, timeout=120, interval=0.3):
     deadline, last_error = time.monotonic() + timeout, None
     while time.monotonic() < deadline:
         try:
@@ -68,7 +68,7 @@ def wait_until(condition, description, timeout=120):
                 return result
         except Exception as error:
             last_error = error
-        time.sleep(0.3)
+        time.sleep(interval)
     raise TimeoutError(f"Expected {description} within timeout={timeout}s; last_error={last_error}")
 
 

@@ -66,9 +66,11 @@ def check_local_cluster():
         return status["coordinators"] + status["nodes"]
 
     def check_node_refuses_start(description, pattern):
-        result = run_program(
-            "storage-node", "--config", "conf/storage-1.properties", cwd=directory, timeout=30
-        )
+        """Uses a free port, so that only the data directory can cause the refusal."""
+        file = WORK_DIRECTORY / "second-node.properties"
+        original = (directory / "conf/storage-1.properties").read_text()
+        file.write_text(f"{original}\nlisten_address=127.0.0.1:{BASE_PORT + 199}\n")
+        result = run_program("storage-node", "--config", file, cwd=directory, timeout=30)
         check_match(description, (result.returncode != 0, result.stderr), f"(?i)True.*({pattern})")
 
     try:
@@ -90,7 +92,7 @@ def check_local_cluster():
             ),
             '"Success"',
         )
-        check_node_refuses_start("second process on a node's directory", "lock|in use|another")
+        check_node_refuses_start("second process on a node's directory", "another process")
         os.kill(members[0]["pid"], signal.SIGKILL)
         os.kill(members[-1]["pid"], signal.SIGKILL)
         check_within(

@@ -153,6 +153,7 @@ def check_adopted_catalog():
         check_sql(analyst, f"SELECT * FROM first_load WHERE v = {v}", [(v,)])
     check_sql(analyst, "DROP TABLE parcels", 1142)
     check_equal("password of the replaced user", get_error_number(connect, 1, "analyst"), 1045)
+    check_sql(connect(1, "unlisted"), "SELECT * FROM traffic.first_load WHERE v = 0", [(0,)])
     check_sql(root, "ALTER TABLE parcels ADD COLUMN added INT NOT NULL DEFAULT '1'")
     check_sql(root, "SELECT DISTINCT added FROM parcels", [(1,)])
     for load_id in 1, UNPUBLISHED:
@@ -207,7 +208,8 @@ check_equal(
     {"NOT_FENCED", "UNEXPLAINED_VERSION"},
 )
 cluster.bootstrap_voters()
-run_sql("CREATE USER analyst DEFAULT ROLE 'admin'")
+for user in "analyst", "unlisted":
+    run_sql(f"CREATE USER {user} DEFAULT ROLE 'admin'")
 check_abandoned_fence()
 old_labels = select_lines(rehearsal_lines, "label")
 check_adoption(

@@ -34,11 +34,12 @@ from client import (
 )
 from cluster import CHECKOUT, DIRECTORY, NODES, VOTERS, fetch_metric
 from faults import run_until_applied
-from node_client import define_replica, fetch_node_info, send_request
+from node_client import define_replica, fetch_node_info, send_order
 
 PROMETHEUS_INDEX = 90
+ALERT_RULES = (CHECKOUT / "distribution/src/conf/alerts.yml").read_text()
 # The thresholds that this cluster cannot reach are moved.
-THRESHOLDS = {"> 500": "> 150", "seconds) > 60": "seconds) > 5", "< 5 * 2^30": "< 2^60"}
+THRESHOLDS = {"> 500": "> 150", "< 5 * 2^30": "< 2^60"}
 # These also depend on the machine's speed or on the moved threshold.
 UNCONTROLLED_ALERTS = {"LoadsSlow", "QueriesSlow", "JournalDiskLow"}
 NODE_QUOTA = "1GiB"
@@ -47,7 +48,7 @@ fired_alerts = set()
 
 def start_prometheus():
     """Uses the shipped rules with ranges of 20 s and delays of 2 s. Returns the alerts' names."""
-    text = (CHECKOUT / "distribution/src/conf/alerts.yml").read_text()
+    text = ALERT_RULES
     for old, new in THRESHOLDS.items():
         text = text.replace(old, new)
     (DIRECTORY / "alerts.yml").write_text(
@@ -79,10 +80,10 @@ def fetch_firing_alerts():
     }
 
 
-def check_firing(*names):
+def check_firing(*names, timeout=40):
     fired_alerts.update(names)
     for name in names:
-        check_within(f"{name} fires", lambda: name in fetch_firing_alerts(), 40)
+        check_within(f"{name} fires", lambda: name in fetch_firing_alerts(), timeout)
 
 
 def check_no_alerts():
@@ -121,7 +122,22 @@ def check_endpoints():
     master, metrics = cluster.find_master(), ""
     for index in COORDINATORS:
         check_match("/api/ready", fetch_page(index, "/api/ready"), "200.*ready")
-        metrics += fetch_page(index, "/metrics")[1]
+        page = fetch_page(index, "/metrics")[1]
+        metrics += page
+        check_equal(
+            f"metrics of alert rules that {VOTERS[index]} lacks",
+            {
+                name
+                for name in re.findall(r"\b(?:yardmaster|disk)_\w+", ALERT_RULES)
+                if not re.search(rf"\n{name}\b", page)
+            },
+            set(),
+        )
+        check_equal(
+            f"{VOTERS[index]} has the master's metrics",
+            "\nyardmaster_master_" in page,
+            "is the master in epoch" in (DIRECTORY / f"{VOTERS[index]}.log").read_text(),
+        )
         overview = fetch_overview(index)
         roles = {member["name"]: member["role"] for member in overview["coordinators"]}
         check_equal(
@@ -173,24 +189,23 @@ def check_rowsets():
 
 
 def check_unknown_replica():
-    def send_order(**body):
-        info = fetch_node_info(NODES[0])
-        send_request(
-            NODES[0], cluster_id=info.cluster_id, node_id=info.node_id, epoch=info.epoch, **body
-        )
+    def send_current_order(**body):
+        send_order(NODES[0], fetch_node_info(NODES[0]), **body)
 
     key, replica_count = (
         dict(tablet_id=900003, replica_id=900004),
         fetch_node_info(NODES[0]).replica_count,
     )
-    send_order(create_replicas=define_replica([0, 1], table_id=900001, partition_id=900002, **key))
+    send_current_order(
+        create_replicas=define_replica([0, 1], table_id=900001, partition_id=900002, **key)
+    )
     check_firing("OperatorAlert")
     for index in COORDINATORS:
         check_equal("console alerts", len(fetch_overview(index)["repair"]["alerts"]), 1)
     check_equal(
         "the unknown replica stays", fetch_node_info(NODES[0]).replica_count, replica_count + 1
     )
-    send_order(drop_replicas=dict(replicas=[key]))
+    send_current_order(drop_replicas=dict(replicas=[key]))
 
 
 def check_dead_nodes():
@@ -202,13 +217,16 @@ def check_dead_nodes():
         1,
     )
     traffic.load_rows(-1, two_phase_commit="true")
+    kill_time = time.monotonic()
     cluster.kill_members(NODES[1:2])
     check_equal(
         "commit without a majority",
         send_second_phase("traffic", "l-1", "commit").get("state"),
         "COMMITTED",
     )
-    check_firing("PublishStuck", "LoadsFailing")
+    check_firing("LoadsFailing")
+    check_firing("PublishStuck", timeout=80)
+    check_equal("PublishStuck fires only after 60 s", time.monotonic() - kill_time > 60, True)
     tables = [
         table["name"] for table in fetch_overview(0)["tables"] if table["unpublishedVersions"]
     ]

@@ -42,6 +42,13 @@ def fetch_node_info(name):
     return send_request(name, heartbeat={}).heartbeat.node_info
 
 
+def send_order(name, info, **body):
+    """Stamps the order with the ids and the epoch of the NodeInfo `info`."""
+    return send_request(
+        name, cluster_id=info.cluster_id, node_id=info.node_id, epoch=info.epoch, **body
+    )
+
+
 def fetch_replicas(name):
     return list(send_request(name, get_replicas=dict(all=True)).get_replicas.replicas)
 

@@ -21,7 +21,8 @@ from assertions import (
     run_checks,
 )
 from client import connect, fetch_load_state, get_status, run_sql, send_load, send_second_phase
-from cluster import INITIAL_NODES, NODES, VOTERS, fetch_metric, get_index
+from cluster import DIRECTORY, INITIAL_NODES, NODES, VOTERS, fetch_metric, get_index
+from node_client import fetch_node_info, protocol, send_order
 
 MAX_CONNECTIONS, WIDE_ROW_COUNT = 80, 200_000
 EXPORT = "SELECT k, repeat(s, 4) FROM wide"
@@ -57,9 +58,40 @@ def read_export(cursor):
         return "error"
 
 
-def check_publish_timeout():
-    """A follower writes a large load itself, and the master cannot publish it."""
-    create_table("unpublished")
+def close_exports(cursors):
+    for cursor in cursors:
+        cursor._result.unbuffered_active = False
+        cursor.connection.close()
+    check_within(
+        "disconnects free the memory",
+        lambda: fetch_metric(VOTERS[0], "yardmaster_query_memory_bytes") == 0,
+    )
+
+
+def check_first_heartbeats():
+    """Once a new master logs their end, every node refuses the old master's epoch."""
+    master = cluster.find_master()
+
+    def count_log_lines():
+        logs = [(DIRECTORY / f"{name}.log").read_text() for name in VOTERS if name != master]
+        return "".join(logs).count("The first heartbeats to all 3 nodes have ended")
+
+    line_count = count_log_lines()
+    old_infos = {name: fetch_node_info(name) for name in INITIAL_NODES}
+    cluster.signal_members([master], signal.SIGSTOP)
+    try:
+        cluster.wait_until(lambda: count_log_lines() > line_count, "the log line", interval=0.005)
+        for name, info in old_infos.items():
+            reply = send_order(name, info, abort_transactions=dict(txn_ids=[2**62]))
+            check_equal(f"order of the old epoch to {name}", reply.status, protocol.STALE_EPOCH)
+    finally:
+        cluster.signal_members([master], signal.SIGCONT)
+
+
+def start_unpublishable_load(table, headers):
+    """A follower writes a large load itself, and the master is cut off from the nodes."""
+    clients.wait_for_progress()
+    create_table(table)
     master = cluster.find_master()
 
     def generate_body():
@@ -67,8 +99,25 @@ def check_publish_timeout():
         cluster.block_pairs([(master, node) for node in NODES])
         time.sleep(0.3)
 
-    headers, index = {"label": "late"}, (get_index(master) + 1) % len(VOTERS)
-    load = executor.submit(send_load, "traffic", "unpublished", headers, generate_body(), index)
+    index = (get_index(master) + 1) % len(VOTERS)
+    return executor.submit(send_load, "traffic", table, headers, generate_body(), index)
+
+
+def check_publish_by_successor():
+    load = start_unpublishable_load("transferred", {"label": "transferred"})
+    check_match("reply", get_status(load.result()), "^(Success|Publish Timeout)$")
+    check_within(
+        "visible while the old master is cut off",
+        lambda: fetch_load_state("traffic", "transferred") == "VISIBLE",
+    )
+    cluster.block_pairs([])
+    cluster.wait_for_nodes()
+    check_sql(root, "SELECT count(*) FROM transferred", [(3000,)])
+
+
+def check_publish_timeout():
+    headers = {"label": "late"}
+    load = start_unpublishable_load("unpublished", headers)
     check_within("the commit", lambda: fetch_load_state("traffic", "late") == "COMMITTED", 20)
     # The master hands over after a few seconds, and its successor must not publish either.
     cluster.block_pairs([(voter, node) for voter in VOTERS for node in NODES])
@@ -122,6 +171,16 @@ def check_load_memory():
     )
 
 
+def check_export_rate():
+    """Checks only the lower bound, which a slow machine cannot violate."""
+    start = time.monotonic()
+    cursors = map_concurrently(lambda _: start_export(), range(9))
+    seconds = time.monotonic() - start
+    print(f"9 exports started in {seconds:.2f} s")
+    check_equal("at most four exports start in a second", seconds >= 2, True)
+    close_exports(cursors)
+
+
 def check_slow_readers():
     """The unread results are several times the coordinator's heap."""
     cursors, expiring_cursor = [], start_export("SET net_write_timeout = 1")
@@ -132,24 +191,28 @@ def check_slow_readers():
     check_sql(connect_uncached(), "SELECT count(k) FROM wide", [(WIDE_ROW_COUNT,)])
     check_equal("resumed export", read_export(cursors.pop()), "complete")
     check_equal("export after net_write_timeout", read_export(expiring_cursor), "error")
-    for cursor in cursors:
-        cursor._result.unbuffered_active = False
-        cursor.connection.close()
-    check_within(
-        "disconnects free the memory",
-        lambda: fetch_metric(VOTERS[0], "yardmaster_query_memory_bytes") == 0,
-    )
+    close_exports(cursors)
 
 
 def check_large_sorts():
     """One sort fits in the coordinator's query memory, and six do not."""
-    text = (
-        "SELECT max(n), max(length(s))"
-        " FROM (SELECT s, row_number() OVER (ORDER BY s) n FROM wide) numbered"
-    )
-    map_concurrently(
-        lambda _: check_sql(connect_uncached(), text, [(WIDE_ROW_COUNT, 100)]), range(6)
-    )
+
+    def check_sorts(source, expected):
+        text = (
+            "SELECT max(n), max(length(s))"
+            f" FROM (SELECT s, row_number() OVER (ORDER BY s) n FROM {source}) numbered"
+        )
+        connections = [connect_uncached() for _ in range(6)]
+        map_concurrently(lambda connection: check_sql(connection, text, expected), connections)
+
+    metric = "yardmaster_query_restarts_total"
+    initial_count = fetch_metric(VOTERS[0], metric)
+    check_sorts("wide", [(WIDE_ROW_COUNT, 100)])
+    restart_count = fetch_metric(VOTERS[0], metric) - initial_count
+    print(f"large sorts: {restart_count=}")
+    check_equal("the sorts competed for memory", restart_count > 0, True)
+    # Each of these exceeds the limit of one query.
+    check_sorts("(SELECT repeat(s, 2) s FROM wide) doubled", 1037)
 
 
 def check_cancellation():
@@ -276,7 +339,10 @@ assert (
 )
 run_checks(
     check_publish_timeout,
+    check_publish_by_successor,
     check_load_memory,
+    check_first_heartbeats,
+    check_export_rate,
     check_slow_readers,
     check_large_sorts,
     check_cancellation,

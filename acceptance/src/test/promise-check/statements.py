@@ -18,9 +18,12 @@ from assertions import (
     check_sql,
     execute_sql,
     exit_with_counts,
+    get_error_number,
     run_checks,
 )
 from client import BASE_PORT, connect, fetch_page, format_credentials, send_http, send_load
+
+COM_RESET_CONNECTION = 0x1F
 
 
 def format_rows(rows):
@@ -74,6 +77,20 @@ def check_character_sets():
     check_sql(connection, "SELECT s FROM texts", 1366)
     # latin1_swedish_ci in the handshake selects ascii.
     check_sql(connect(1, charset="latin1"), "SELECT s FROM traffic.texts WHERE k = 1", 1366)
+    check_sql(connect(1, charset="cp850"), "SELECT 'é', length('é')", [("é", 2)])
+    check_equal("handshake with gbk", get_error_number(connect, 1, charset="gbk"), 1235)
+    # PyMySQL sends this surrogate as the byte 0xFF.
+    check_sql(root, "INSERT INTO texts VALUES (3, '\udcff')", 1366)
+    check_sql(root, "CREATE VIEW renamed_texts AS SELECT k AS `aŁ` FROM texts")
+    with connection.cursor() as cursor:
+        row_count = cursor.execute("SELECT * FROM renamed_texts")
+        check_equal("(column name, row count)", (cursor.description[0][0], row_count), ("a?", 2))
+    connection._execute_command(COM_RESET_CONNECTION, b"")
+    connection._read_ok_packet()
+    check_sql(connection, "SELECT s FROM texts WHERE k = 1", [("é€",)])
+    check_sql(connection, "/*!40101 SET NAMES utf8mb4 */")
+    connection.encoding = "utf8"
+    check_sql(connection, "SELECT s FROM texts WHERE k = 2", [("😀",)])
 
 
 def check_result_cache():

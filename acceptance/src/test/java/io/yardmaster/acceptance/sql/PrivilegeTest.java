@@ -198,7 +198,6 @@ class PrivilegeTest {
         .allSatisfy(sql -> assertFailsWith(1142, () -> executeSql(user, sql)));
   }
 
-  /** Compares the two lists with the grammar, so that a new statement cannot be overlooked. */
   @Test
   void grantsAndRevokesTheBuiltInRole() throws SQLException {
     executeSql(root, "GRANT 'admin' TO " + userName);
@@ -208,6 +207,7 @@ class PrivilegeTest {
     assertThatThrownBy(() -> executeSql(user, "SHOW BACKENDS")).hasMessageContaining("ADMIN_PRIV");
   }
 
+  /** Compares the two lists with the grammar, so that a new statement cannot be overlooked. */
   private static Set<Class<?>> findUntestedStatementKinds() {
     Set<Class<?>> kinds =
         Stream.of(SqlParser.class.getDeclaredClasses())
