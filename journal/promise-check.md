@@ -11,8 +11,8 @@ checker.
 acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The script's header lists the ten parts and what they need. Each has passed on `2d1700c` or
-`3120e1d`; see [the third check](#runs-of-the-third-check).
+The script's header lists the ten parts and what they need. All passed on `401090c`, in
+[one run](#run-of-the-fourth-check).
 
 ## Pages and their checks
 
@@ -28,15 +28,15 @@ A name in code font is a part. Reference pages are sampled: not every sentence h
 | cut-over | `cut-over`, under load, from and back to a coordinator written for the check: rehearsal, preload, an abandoned fence, all 7 errors, 3 risks, pending transactions, `adopt abort`, and a node that returns with a later version. `export` runs the rollback's export twice under the full history. | An interrupted command, `--node`, `UNSAMPLED_NODE`, `UNLISTED_REPLICA`, and rollback with one voter. The independent coordinator has one DUPLICATE table. |
 | deployment | Bootstrap, secret files and `/api/ready` (`security`, `monitoring`). Empty voters create no cluster (`commands`). | The release archive, systemd, load balancers, several machines |
 | engine | Only through the answers of queries (`answers`). | Its interfaces and limits |
-| journal | Elections, membership, observers, and old, empty, torn, damaged and full disks; a recovering voter while another is silent (`three-voters`, `five-voters`). `force-recovery` (`monitoring`). | A label index above 64 MiB; log lines |
+| journal | Elections, membership, observers, and old, empty, torn, damaged and full disks; a recovering voter while another is silent (`three-voters`, `five-voters`). `force-recovery` (`monitoring`). Nodes refuse the old epoch once the first heartbeats have ended (`refusals`). | A label index above 64 MiB; other log lines; the duration of a failover |
 | loading | Every reply, order, two-phase commit, input forms and most headers and endpoints (`three-voters`, `answers`, `statements`). Exhausted load memory and expired pre-commits (`refusals`). | Connectors, `lz4`, the shares of load memory, version throttling, HTTP connection limits |
 | manifest | Every line type is written from the page and adopted. An export is read the same way. Unknown fields and versions are refused (`cut-over`). | Racks, the recycle bin, replica states and `credentials` |
-| monitoring | A real Prometheus fires 13 alerts for their faults, under load, and 11 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Three thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
+| monitoring | A real Prometheus fires 13 alerts for their faults, under load, and 11 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Two thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
 | operations | Adding, decommissioning, dropping, moving the master and draining (`three-voters`, `five-voters`, `answers`). Listings and refused removals (`statements`). `KILL` and relief of full disks (`refusals`). | Racks, the balance of 5% and 10%, `drain_timeout`, exit statuses |
 | performance | Nothing. | Every figure |
-| queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, memory limits and cancellation (`refusals`). | Shuffles of large inputs, hedging rates, fairness between users, TPC-H |
+| queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, the start rate of exports, concurrent large sorts, memory limits and cancellation (`refusals`). | Shuffles of large inputs, hedging rates, fairness between users, the 6 s of retries for memory, TPC-H |
 | recovery | All journals are lost under load, and restored from an older manifest (`answers`). | Most rows of "What is kept and what is lost"; adding a later partition |
-| security | TLS on the client and peer ports, wrong secrets and certificates, password forms, host patterns, roles, login throttling, both logs, and no clear password in any file (`security`). Privileges (`answers`). | The refusal to start on other addresses than loopback; a wrong storage token; the hash parameters |
+| security | TLS on the client and peer ports, wrong secrets and certificates, password forms, host patterns, roles, login throttling, both logs, and no clear password in any file (`security`). Privileges (`answers`). | The refusal to start on other addresses than loopback; a wrong storage token; that the cluster secret is never sent; the hash parameters |
 | settings | The page equals the command's output; unknown and invalid values are refused (`commands`). | The effect of most settings |
 | simulator | Eight seeds pass, and a seed repeats its trace exactly (`commands`). | Its models and rules |
 | sql, tables | About 100 statements in `statements.txt`, and `SHOW CREATE TABLE` (`statements`). Random queries, conversions and DDL races (`answers`). Key models under faults (`three-voters`). | Most functions and limits; the expiry of dynamic partitions |
@@ -65,6 +65,54 @@ size limit or a quota), large tables or clusters, and every figure about speed.
 | A coordinator drains | A streaming load succeeds across SIGTERM and `DROP FOLLOWER`. After a refused removal, the coordinator serves again. |
 | Query overload is refused | Each query of 300 connections gets the right answer or error 1041. |
 | Privileges, limits, error numbers, RECOVER | 148 assertions from the guides' sentences. |
+
+## Run of the fourth check
+
+All ten parts ran once, two clusters at a time, on the production code of `401090c` and with the check
+of `21a0bbc`. That took 788 s with the build, on an 8-core VM that also ran a soak. Every part passed, and
+none was repeated.
+
+| Part | Seconds | Counts |
+|---|---|---|
+| `three-voters` | 240 | 35 faults, 5,458 load attempts, 2,300 keyed writes, 9,662 answers; all 13 corruptions of the history reported |
+| `five-voters` | 280 | 29 faults, 4,700 load attempts, 1,773 keyed writes, 13,971 answers |
+| `export` | 104 | 2 adoptions, 4,419 load attempts, 959 keyed writes, 2,156 answers |
+| `answers` | 218 | 5,640 queries, 94,407 values, 1,948 racing loads, 148 assertions; recovery kept all 349 acknowledged loads |
+| `cut-over` | 82 | 55 assertions, 479 loads |
+| `monitoring` | 198 | 67 assertions, 996 loads |
+| `refusals` | 103 | 66 assertions, 619 loads |
+| `security` | 44 | 70 assertions, 319 loads |
+| `statements` | 21 | 172 assertions, 130 loads |
+| `commands` | 155 | 23 assertions, 161 loads |
+
+New assertions cover `cp850`, invalid input bytes, a connection reset, a dump's `SET NAMES`, refused
+subqueries and qualifiers, accounts that an adoption keeps, the master's metrics, and fencing after
+the first heartbeats. Nine concurrent exports took 2.23 s to start; the guide implies at least 2 s.
+None of the new assertions has run against a build with a deliberate defect.
+
+### Review of the check's corrections
+
+The reviewing model wrote neither the product nor the corrections.
+
+| Correction | Verdict |
+|---|---|
+| `Publish Timeout` with all voters cut off | The assertions are as strict, but **the original fault was dropped**. It is back: with only the master cut off, the load must become visible before the network heals. |
+| Sorts of half the size | **Weaker.** Nothing showed that the smaller sorts compete for memory. Some must now restart (5 of 6 did), and the original sorts must all get error 1037. |
+| `PublishStuck` at 5 s | **Weaker.** A gauge in milliseconds, or one that stops growing, would pass. The shipped threshold is back, and the alert must not fire before 60 s. |
+| Error number of `abs(1, 2)` | **Weaker.** The statement was deleted, and with it the only check of error 1210. It now expects 1305, and two `SET` statements expect 1210. |
+| The node's working directory | Right, but **the check of the lock could pass without a lock**: the second process had the first one's port, and a failed bind also matches "in use". It now gets a free port. |
+| The benchmark's field; the ellipsis | As strict: a count must be positive, and the length is exact. Their first versions were never committed, so they were compared with the guides. |
+| Second check: commits for 90 s; `UNKNOWN_PARTITION` accepted | As strict: every pre-commit must still commit, and every acknowledged load must still be complete. |
+
+### Review of the project's tests from `4e5964a` to `401090c`
+
+| Change | Verdict |
+|---|---|
+| `MonitoringTest` reads the master's metrics | Slightly weaker: it no longer meets a follower. `monitoring` now requires the alert rules' metrics of every coordinator. |
+| `LoadShapesTest` was merged into `BenchmarkCommandTest` | As strict: the same options and assertions. |
+| An export's class is `export`; `SET NAMES` refuses `gbk` instead of `latin1` | As strict: both follow documented changes, which have their own tests. |
+| The simulator's node refuses a clone on a full disk | Stricter. |
+| All others | New cases, or new signatures with the same assertions. No existing limit, timeout or seed changed. |
 
 ## Runs of the third check
 
@@ -104,13 +152,14 @@ All were found on `46b38c8`. None lost data or gave a wrong answer.
 | Two traces of one simulator seed differed in identity hashes. | Fixed in `8f7de60` |
 
 The check follows the corrected guides in the two documented cases. Its own mistakes were these. The
-model that wrote the check corrected them, and no other has reviewed the corrections.
+model that wrote the check corrected them, and the fourth check
+[reviewed the corrections](#review-of-the-checks-corrections).
 
 - It expected `Publish Timeout` from cutting off the master from the nodes. The master hands over
   after about 6 s, and the load succeeds. All voters are now cut off after the commit.
 - Each of its six concurrent sorts needed 137 MB, above one query's limit of 107 MB, so error 1037 was
   right. The sorted strings are now half as long.
-- It waited 40 s for `PublishStuck`, whose threshold is 60 s. The threshold is now moved to 5 s.
+- It waited 40 s for `PublishStuck`, whose threshold is 60 s. The threshold was moved to 5 s.
 - It started a node in the wrong working directory, misread one field of the benchmark's report, did
   not count the ellipsis of a cut audit text, and expected an error number that no guide promises.
 
