@@ -68,7 +68,8 @@ for a fragment's second occurrence (f4d75cf), which costs a real panel one more 
 | Lift on recurrence | 17, 11, 12 | 167, 88, 118 | 1,443, 1,293, 1,374 | 14.4, 13.6, 13.8 |
 
 Two smaller changes have no measured gain. Formatting integers without boxing (4eebd71) targets a call that was a quarter of
-row encoding in a profile, but an export took 1.2 to 2.3 s with it and 1.2 and 5.3 s without. And a week of 128 buckets is 896
+row encoding in a profile, but an export took 1.2 to 2.3 s with it and 1.2 and 5.3 s without; see
+[its CPU time](query-optimizations.md#encoding-large-results). And a week of 128 buckets is 896
 tablets, so such dashboards queued with the analysts; `query_large_tablet_count` rose from 512 to 1,024 before they were measured.
 
 ## Round 4: the slot did not cover the start of an export

@@ -41,3 +41,17 @@ everything is slow, from doubling itself. A stage has one timer, not one for eac
 On a healthy cluster (40 nodes, 220 queries a second, three alternating runs of 10 s) 0.3 to 0.4% of the fragments were
 hedged. The nodes used 1.9 to 2.0 cores with hedging and 1.9 to 2.1 without, and query p99 was 53 to 67 ms against 58 to 95.
 So it costs nothing measurable. Its gain with a slow node is in [query-optimizations.md](query-optimizations.md).
+
+## A dead, paused or slow node (G7)
+
+One run with a slow node had a load p99 of 162 ms, against about 60 in steady state. But in 30 s, one job of 20 loads is 1% of all
+loads, so a single short stall sets the p99. We therefore ran the four scenarios in turn, three times for 27 s, on two `customer` clusters.
+
+| Load p99, ms | Steady | Killed | Paused | Slow |
+|---|---|---|---|---|
+| 46b38c8; the host took 0.4 cores from the VM | 96, 65, 64 | 55, 73, 79 | 70, 158, 66 | 45, 87, 66 |
+| 7d12169; it took 1.9 | 182, 182, 680 | 192, 149, 67 | 227, 350, 333 | 167, 155, 226 |
+
+The slow node's miss did not recur. The 158 is one second, that in which the node resumed, and a steady run had such a second of
+146 ms. The query p99 was 20 to 29 ms in all twelve runs of the first row. The second row's slow seconds are scattered and unrelated to
+the faults, so it mostly measures the host.
