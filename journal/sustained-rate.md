@@ -78,3 +78,10 @@ To make the documented JVM options the default of large local clusters, we repla
 (ea3e16f). That sets no minimum. G1 shrank the heap to 700 MB, and minutes later grew it again inside a pause, touching every new page:
 pauses of 0.4 to 1.2 s, against the usual 5 to 50 ms. We first blamed report storms, because two stalls were exactly a minute apart. The
 collector's log showed the cause, and `-XX:MaxHeapFreeRatio=100` removed it (7d12169).
+
+## After the rate falls
+
+Three runs at 4,000 a minute that directly followed 60,000 had normal latency and merged 100% of their rowsets, but their highest count
+rose to 278, 172 and 240 in the last 30 s. We did not trace it. The likely cause is the rebalancer, which estimates a partition's age as its
+versions divided by its current rate. When that rate decays, a young partition looks old, is moved, and arrives with one rowset per
+version (C2). The fix would be to journal the time of a partition's first load.
