@@ -94,9 +94,8 @@ final class PartitionPacer {
   }
 
   double getIntervalSeconds() {
-    return (ownVersionCount > 60 ? 0.5 : 0)
-        + BASE_INTERVAL_SECONDS
-            * (Math.pow(2, Math.max(0, level - UNPACED_LEVEL) / LEVEL_PER_DOUBLING) - 1);
+    return BASE_INTERVAL_SECONDS
+        * (Math.pow(2, Math.max(0, level - UNPACED_LEVEL) / LEVEL_PER_DOUBLING) - 1);
   }
 
   /** Returns the nodes that have left a replica unmerged, by replies since {@code sinceNanos}. */
