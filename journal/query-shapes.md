@@ -111,6 +111,10 @@ event loop.
 The slot's cost is that the 40th of simultaneous exports starts after 10 s. A scan with a filter is not known to be an export, so it is
 neither paced nor refused before its first pages.
 
+On `customer` with both changes, in one run of 27 s, load p99 was 241 ms and nothing was refused. **Query p99 was still 1,447 ms**,
+although half of the 32 cores were idle. The driver used up to 4.7 cores and lagged by 74 ms at p99, so part of that may be the
+driver's own queue. We did not profile it.
+
 ## Overload by several users
 
 One coordinator with a 512 MB heap and three nodes, for 60 s, on an 8-core VM with 70 runnable threads; one run. The table has

@@ -119,3 +119,30 @@ the other three latencies by 60 to 85%.
 Two questions remained, and both need the same 20 machines. Does the highest rowset count level off, now that one saturated
 replica counts half? And do [spaced first heartbeats](failover-time.md#spacing-the-first-heartbeats) help where each machine has
 its own disk?
+
+Commit `401090c`, seed 57, a round trip of 2.9 ms, and one run of 600 s for each row. Each verified 1.92 million answers with no
+violation. The faults came in the last two minutes.
+
+| | Faults | Load p50, p99 ms | Query p50, p99 ms | Refused query attempts | Rowsets a second | Highest count |
+|---|---|---|---|---|---|---|
+| Defaults | Kill, pause | 103, **1,123** | 35, **7,497** | 1,176,923 | 24,702 | 221 |
+| `placement_group_size=2` | Kill | 228, **1,127** | 89, **6,612** | 947,060 | 25,445 | 170, then 45 |
+| 0.5 s between a busy partition's versions | None: the kill was mistimed | 130, 567 | 20, 101 | 0 | 14,862 | 29 |
+
+The rowset count does level off, at 215 after a minute. But **with the defaults, G11 holds for only five and a half minutes**, which
+the short runs had hidden. Query p99 of the median second was 64 ms at first, 470 after five minutes and over 2.5 s from then on, well
+before any fault. 19 queries had no answer when the run ended. The longest stalls were 1,147 and 1,218 ms, but on saturated machines,
+so the second question is still open.
+
+**The bottleneck is the nodes' scans of the hottest partition.** Eighteen node processes had used 290 to 1,040 s of CPU, and nearly all
+others under 65. That is the number of nodes that hold today's partition of the hottest table, which gets 300 scans a second and grows by
+2,000 rows a second. Two machines had four of those processes each. Slow scans then filled the 64 slots of small queries, and all
+dashboards were refused.
+
+1. **Spreading the partition** over 72 nodes did not help. The added calls used what the spread gained: the median machine was at 92% CPU.
+2. **Fewer versions** did, and left the median machine at 63%. A scan opens an eighth as many rowsets, the nodes write 40% fewer, and
+   a cached entry lives longer. We did not separate the three. The overall hit rate stayed at 38%.
+
+The second is in e3f9009, and 9c6b29b removed it. As a fixed rule it would also give the customer's hot tables a p99 of half a second,
+where they have 70 ms. The interval should instead rise while a partition's scans are slow. That feedback from queries to the version
+budget is not built.
