@@ -118,3 +118,8 @@ ad hoc queries, and those that are large queue with the analysts, whose own p50 
 
 Nothing starves, but dashboards are twelve times slower than alone: 18 large queries at once fill 32 cores that 300 nodes share.
 A lower default than 6 slots was not chosen, because real nodes have their own cores and real large queries run for minutes.
+
+### Look-ups on 401090c
+
+Three runs of 35,000 uncached look-ups a second had a p99 of 208, 248 and 211 ms. An earlier build had 101 and 97, and 1,511 on a
+contended host. The VM, the warm-up, the driver's heap and the MySQL port's transport (a316e5d) may each differ, so the cause is not known.
