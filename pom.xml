@@ -12,25 +12,25 @@
     <module>protocol</module>
     <module>engine</module>
     <module>storage-node</module>
-    <module>common</module>
-    <module>rpc</module>
-    <module>consensus</module>
-    <module>metadata</module>
-    <module>master</module>
-    <module>ingest</module>
-    <module>sql</module>
-    <module>planner</module>
-    <module>query</module>
-    <module>statement</module>
-    <module>server</module>
-    <module>cli</module>
-    <module>testing</module>
+    <module>coordinator/common</module>
+    <module>coordinator/rpc</module>
+    <module>coordinator/consensus</module>
+    <module>coordinator/metadata</module>
+    <module>coordinator/master</module>
+    <module>coordinator/ingest</module>
+    <module>coordinator/sql</module>
+    <module>coordinator/planner</module>
+    <module>coordinator/query</module>
+    <module>coordinator/statement</module>
+    <module>coordinator/server</module>
+    <module>coordinator/cli</module>
+    <module>tests/testing</module>
     <module>benchmark</module>
-    <module>adoption</module>
-    <module>simulator</module>
+    <module>coordinator/adoption</module>
+    <module>tests/simulator</module>
     <module>distribution</module>
-    <module>acceptance</module>
-    <module>flink-acceptance</module>
+    <module>tests/acceptance</module>
+    <module>tests/flink-acceptance</module>
   </modules>
 
   <properties>
@@ -322,7 +322,7 @@
             <ignoreProjectDependencies>true</ignoreProjectDependencies>
             <importPaths>
               <importPath>${maven.multiModuleProjectDirectory}/protocol/src/main/protobuf</importPath>
-              <importPath>${maven.multiModuleProjectDirectory}/metadata/src/main/protobuf</importPath>
+              <importPath>${maven.multiModuleProjectDirectory}/coordinator/metadata/src/main/protobuf</importPath>
             </importPaths>
           </configuration>
           <executions>

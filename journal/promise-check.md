@@ -8,7 +8,7 @@ the code. It has its own clients (Python, PyMySQL, raw HTTP, the storage protoco
 checker.
 
 ```sh
-acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
+tests/acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
 The script's header lists the ten parts and what they need. All passed on `401090c`, in

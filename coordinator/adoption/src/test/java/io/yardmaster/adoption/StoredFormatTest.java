@@ -1,0 +1,180 @@
+package io.yardmaster.adoption;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.adoption.manifest.ManifestReader;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.Settings;
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.raft.RaftJournal;
+import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.Grant;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data directory and the manifest that each release wrote. The script {@code
+ * create-fixture} beside them made them on a real cluster. If a test fails, the code has stopped
+ * reading what users have stored: change the code, and never the fixture.
+ */
+class StoredFormatTest {
+  private static final Path FIXTURES_DIRECTORY =
+      Path.of(System.getProperty("yardmaster.root"), "coordinator/adoption/src/test/resources/stored-formats");
+
+  /** The identity of the fixtures' only voter. Nothing listens on it. */
+  private static final String RPC_ADDRESS = "127.0.0.1:12920";
+
+  static List<Path> listFixtures() throws IOException {
+    try (var paths = Files.list(FIXTURES_DIRECTORY)) {
+      return paths.filter(Files::isDirectory).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void restoresSnapshotAndLogTail(Path fixture, @TempDir Path directory) throws Exception {
+    extractArchive(fixture.resolve("data.zip"), directory);
+    Settings settings =
+        Settings.DEFAULTS
+            .with(CoordinatorSettings.DATA_DIRECTORY, directory.toString())
+            .with(CoordinatorSettings.RPC_ADDRESS, RPC_ADDRESS)
+            .with(ConsensusSettings.WATERMARK_DIRECTORY, directory.toString())
+            .with(ConsensusSettings.READ_BARRIER_TIMEOUT, "60s");
+    InProcessTransport transport = new InProcessTransport();
+
+    try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
+      MetadataStateMachine stateMachine = new MetadataStateMachine(store);
+      try (RaftJournal<AppliedEntry> journal =
+          RaftJournal.start(
+              settings,
+              stateMachine,
+              transport,
+              transport,
+              new SimpleMeterRegistry(),
+              Throwable::printStackTrace)) {
+        Futures.await(journal.awaitReadBarrier());
+      }
+
+      MetadataImage image = stateMachine.getImage();
+      assertFixtureContents(image);
+      long databaseId = image.catalog().getDatabase("freight").id();
+      assertThat(stateMachine.getHistory(image).streamLabels(databaseId, ""))
+          .allMatch(
+              label -> label.getTableId() == image.catalog().getTable("freight", "scans").id())
+          .extracting(LabelStatus::getLabel, LabelStatus::getState)
+          .containsExactly(
+              tuple("snapshot-precommitted", TransactionState.PRECOMMITTED),
+              tuple("snapshot-visible", TransactionState.VISIBLE),
+              tuple("tail-visible", TransactionState.VISIBLE));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void readsManifest(Path fixture) throws IOException {
+    try (ManifestReader reader = new ManifestReader(fixture.resolve("manifest.jsonl"))) {
+      assertFixtureContents(reader.readImage());
+      List<ExportedLabel> labels = new ArrayList<>();
+      reader.streamLabelBatches().forEach(labels::addAll);
+      assertThat(labels)
+          .extracting(ExportedLabel::getLabel, ExportedLabel::getCommitted)
+          .containsExactly(
+              tuple("snapshot-precommitted", false),
+              tuple("snapshot-visible", true),
+              tuple("tail-visible", true));
+    }
+  }
+
+  private static void assertFixtureContents(MetadataImage image) {
+    Table table = image.catalog().getTable("freight", "scans");
+    assertThat(table.definition().getKeyModel()).isEqualTo(KeyModel.UNIQUE);
+    assertThat(table.definition().getColumnsList())
+        .filteredOn(column -> !column.getHidden())
+        .extracting(ColumnDefinition::getName)
+        .containsExactly("day", "parcel", "weight", "hub");
+    assertThat(table.partitions().getEntries())
+        .extracting(PartitionIndex.Entry::name)
+        .containsExactly("p2027", "p2028");
+
+    Partition partition = image.getPartition(table.getPartition("p2027").id());
+    assertThat(partition.definition().getLowerBound().getValues(0).getIntegerValue())
+        .isEqualTo(LocalDate.of(2027, 1, 1).toEpochDay());
+    assertThat(partition.visibleVersion()).isEqualTo(3);
+    assertThat(partition.layout().getTablets())
+        .extracting(tablet -> tablet.getVoters().size())
+        .containsExactly(3, 3);
+
+    assertThat(image.nodes()).hasSize(3);
+    assertThat(image.catalog().getDatabase("freight").views()).containsOnlyKeys("heavy");
+    assertThat(image.catalog().recycleBin().values())
+        .extracting(RecycledObject::getKind)
+        .containsExactly(RecycledObject.Kind.PARTITION, RecycledObject.Kind.TABLE);
+    assertThat(requireNonNull(image.accounts().users().get("analyst")).getGrantsList())
+        .extracting(Grant::getPrivilege, Grant::getDatabase)
+        .containsExactly(tuple("SELECT_PRIV", "freight"));
+    assertThat(image.unfinishedTransactions().values())
+        .extracting(transaction -> transaction.getStatus().getState())
+        .containsExactly(TransactionState.PRECOMMITTED);
+  }
+
+  private static void extractArchive(Path archive, Path directory) {
+    int exitCode =
+        ToolProvider.findFirst("jar")
+            .orElseThrow()
+            .run(System.out, System.err, "--extract", "--file=" + archive, "--dir=" + directory);
+    assertThat(exitCode).isZero();
+  }
+
+  /** Delivers the voter's calls to itself, so that the test needs no particular port. */
+  private static final class InProcessTransport implements PeerClient, PeerServer {
+    private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+
+    @Override
+    @SuppressWarnings("unchecked") // register stores each handler under its own method.
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+        String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      return ((Handler<Q, R>) requireNonNull(handlers.get(method.name()))).handleRequest(request);
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> void register(
+        RpcMethod<Q, R> method, Handler<Q, R> handler) {
+      handlers.put(method.name(), handler);
+    }
+
+    @Override
+    public void registerReportHandler(ReportHandler handler) {}
+  }
+}

@@ -1,0 +1,117 @@
+package io.yardmaster.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency rules of docs/architecture.md. Maven alone would allow every transitive use. */
+class ArchitectureTest {
+  private static final List<String> FROZEN_MODULES = List.of("protocol", "engine", "storage-node");
+  private static final List<String> MODULES =
+      List.of(
+          "protocol",
+          "engine",
+          "storage-node",
+          "common",
+          "rpc",
+          "consensus",
+          "metadata",
+          "master",
+          "ingest",
+          "sql",
+          "planner",
+          "query",
+          "statement",
+          "server");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .importPaths(MODULES.stream().map(ArchitectureTest::getClassDirectory).toList());
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      protocol,     ''
+      engine,       protocol
+      storage-node, protocol engine
+      common,       ''
+      rpc,          common protocol
+      consensus,    common rpc
+      metadata,     common protocol
+      master,       common protocol rpc consensus metadata
+      ingest,       common protocol engine rpc consensus metadata master
+      sql,          common
+      planner,      common protocol engine sql metadata
+      query,        common protocol engine rpc metadata master sql planner
+      statement,    common protocol engine rpc consensus metadata master sql planner query ingest
+      server,       common protocol engine rpc consensus metadata master sql planner query ingest statement
+      """)
+  void usesOnlyAllowedModules(String module, String allowedModules) {
+    List<String> allowed = List.of((module + " " + allowedModules).split(" "));
+    String[] forbiddenPackages =
+        MODULES.stream()
+            .filter(other -> !allowed.contains(other))
+            .map(ArchitectureTest::getPackagePattern)
+            .toArray(String[]::new);
+
+    noClasses()
+        .that()
+        .resideInAPackage(getPackagePattern(module))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(forbiddenPackages)
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "com.alipay.., consensus",
+    "org.apache.calcite.., planner",
+    "io.yardmaster.master.repair.., master",
+    "io.yardmaster.master.transaction.., master"
+  })
+  void confinesPackageToOneModule(String packagePattern, String module) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(getPackagePattern(module))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(packagePattern)
+        .check(CLASSES);
+  }
+
+  @Test
+  void keepsMasterAndReplayOffSystemClockAndThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(getPackagePattern("master"), getPackagePattern("metadata"))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, Executors.class)
+        .check(CLASSES);
+  }
+
+  private static Path getClassDirectory(String module) {
+    Path root = Path.of(System.getProperty("yardmaster.root"));
+    Path parent = FROZEN_MODULES.contains(module) ? root : root.resolve("coordinator");
+    return parent.resolve(module, "target", "classes");
+  }
+
+  private static String getPackagePattern(String module) {
+    return "io.yardmaster." + module.replace("-", "") + "..";
+  }
+}
