@@ -16,6 +16,7 @@
     <module>coordinator/rpc</module>
     <module>coordinator/consensus</module>
     <module>coordinator/metadata</module>
+    <module>coordinator/cluster</module>
     <module>coordinator/master</module>
     <module>coordinator/ingest</module>
     <module>coordinator/sql</module>
@@ -215,6 +216,11 @@
       <dependency>
         <groupId>io.yardmaster</groupId>
         <artifactId>metadata</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
+        <artifactId>cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

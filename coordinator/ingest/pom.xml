@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.yardmaster</groupId>
-      <artifactId>master</artifactId>
+      <artifactId>cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>io.yardmaster</groupId>
@@ -38,6 +38,11 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-text</artifactId>
       <version>1.14.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>master</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

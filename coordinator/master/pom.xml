@@ -14,20 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.yardmaster</groupId>
-      <artifactId>metadata</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.yardmaster</groupId>
-      <artifactId>consensus</artifactId>
+      <artifactId>cluster</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
 </project>

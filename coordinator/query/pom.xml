@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.yardmaster</groupId>
-      <artifactId>master</artifactId>
+      <artifactId>cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

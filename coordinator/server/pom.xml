@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.yardmaster</groupId>
+      <artifactId>master</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
       <artifactId>statement</artifactId>
     </dependency>
     <dependency>

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.adoption.manifest.ManifestReader;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.RaftJournal;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -51,7 +51,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class StoredFormatTest {
   private static final Path FIXTURES_DIRECTORY =
-      Path.of(System.getProperty("yardmaster.root"), "coordinator/adoption/src/test/resources/stored-formats");
+      Path.of(
+          System.getProperty("yardmaster.root"),
+          "coordinator/adoption/src/test/resources/stored-formats");
 
   /** The identity of the fixtures' only voter. Nothing listens on it. */
   private static final String RPC_ADDRESS = "127.0.0.1:12920";

@@ -1,14 +1,14 @@
 package io.yardmaster.ingest;
 
 import com.google.common.collect.Iterators;
+import io.yardmaster.cluster.MasterClient;
+import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
-import io.yardmaster.master.client.MasterClient;
-import io.yardmaster.master.client.MetadataView;
-import io.yardmaster.master.proto.AdminRequest;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;

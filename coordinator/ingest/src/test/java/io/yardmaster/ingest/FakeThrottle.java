@@ -1,8 +1,8 @@
 package io.yardmaster.ingest;
 
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.master.compaction.CompactionThrottle;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
 import java.time.Duration;
 import java.util.HashSet;

@@ -2,6 +2,8 @@ package io.yardmaster.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
@@ -14,8 +16,6 @@ import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;

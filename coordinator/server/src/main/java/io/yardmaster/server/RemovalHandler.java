@@ -1,8 +1,8 @@
 package io.yardmaster.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MetadataView;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.master.member.CoordinatorRemoval;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.yardmaster.server;
 
 import com.google.common.reflect.ClassPath;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.master.MasterWarmUp;
-import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.PlannerWarmUp;
 import io.yardmaster.sql.SqlTextParser;

@@ -1,7 +1,7 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.ingest.LoadService;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.sql.SqlTextParser;

@@ -1,8 +1,8 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.planner.EngineErrors;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlText;

@@ -24,6 +24,7 @@ class ArchitectureTest {
           "rpc",
           "consensus",
           "metadata",
+          "cluster",
           "master",
           "ingest",
           "sql",
@@ -46,13 +47,14 @@ class ArchitectureTest {
       rpc,          common protocol
       consensus,    common rpc
       metadata,     common protocol
-      master,       common protocol rpc consensus metadata
-      ingest,       common protocol engine rpc consensus metadata master
+      cluster,      common protocol rpc consensus metadata
+      master,       common protocol rpc consensus metadata cluster
+      ingest,       common protocol engine rpc consensus metadata cluster
       sql,          common
       planner,      common protocol engine sql metadata
-      query,        common protocol engine rpc metadata master sql planner
-      statement,    common protocol engine rpc consensus metadata master sql planner query ingest
-      server,       common protocol engine rpc consensus metadata master sql planner query ingest statement
+      query,        common protocol engine rpc metadata cluster sql planner
+      statement,    common protocol engine rpc consensus metadata cluster sql planner query ingest
+      server,       common protocol engine rpc consensus metadata cluster sql planner query ingest statement master
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));

@@ -1,8 +1,8 @@
 package io.yardmaster.ingest.budget;
 
-import io.yardmaster.master.client.MasterClient;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
+import io.yardmaster.cluster.MasterClient;
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import java.time.Duration;
 import java.util.Set;
 

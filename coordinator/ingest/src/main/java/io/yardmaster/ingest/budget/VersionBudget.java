@@ -1,10 +1,10 @@
 package io.yardmaster.ingest.budget;
 
 import io.micrometer.core.instrument.Gauge;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MasterMethods;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.transaction.RowsetObserver;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.compaction.CompactionThrottle;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -15,7 +15,7 @@ import java.util.TreeSet;
 
 /**
  * Tells a group of loads when it may leave. Rule P6 has two limits, and each has its own feedback
- * loop: {@link PartitionPacer} for a replica's merge rate, the master's {@link CompactionThrottle}
+ * loop: {@link PartitionPacer} for a replica's merge rate, the master's {@code CompactionThrottle}
  * for the nodes'. While compaction keeps up, neither delays anything.
  */
 public final class VersionBudget implements RowsetObserver {
@@ -81,7 +81,7 @@ public final class VersionBudget implements RowsetObserver {
       delaySeconds =
           Math.max(
               delaySeconds,
-              Math.min(pacer.getIntervalSeconds(), CompactionThrottle.MAX_INTERVAL_SECONDS)
+              Math.min(pacer.getIntervalSeconds(), MasterMethods.MAX_THROTTLE_INTERVAL_SECONDS)
                   - idleSeconds);
       // Counting from the arrival saves versions, and does not lengthen the longest wait.
       double nodeInterval = throttle.getIntervalSeconds();

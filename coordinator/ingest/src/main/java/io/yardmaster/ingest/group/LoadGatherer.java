@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.group;
 
+import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -10,7 +11,6 @@ import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.master.proto.CoordinatorStatus;
 import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;

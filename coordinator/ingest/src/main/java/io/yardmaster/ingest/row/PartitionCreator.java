@@ -2,6 +2,7 @@ package io.yardmaster.ingest.row;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -9,7 +10,6 @@ import io.yardmaster.engine.type.Casts;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;

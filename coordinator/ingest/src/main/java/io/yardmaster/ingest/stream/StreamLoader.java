@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Stopwatch;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -15,7 +16,6 @@ import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
 import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
 import io.yardmaster.ingest.stream.StreamLoadReply.Timing;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MasterClient;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;

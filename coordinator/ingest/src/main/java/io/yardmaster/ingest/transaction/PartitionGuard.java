@@ -1,11 +1,11 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.ClusterHealth;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.client.ClusterHealth;
-import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;

@@ -1,9 +1,9 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Comparators;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;

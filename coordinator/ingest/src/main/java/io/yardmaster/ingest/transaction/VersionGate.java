@@ -1,11 +1,11 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Status;

@@ -1,7 +1,7 @@
 package io.yardmaster.master.compaction;
 
 import com.google.common.math.Quantiles;
-import io.yardmaster.master.proto.ThrottleStatus;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package io.yardmaster.master.compaction;
 
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.GetCountersRequest;
 import io.yardmaster.protocol.Status;

@@ -1,6 +1,7 @@
 package io.yardmaster.master.compaction;
 
-import io.yardmaster.master.proto.ThrottleStatus;
+import io.yardmaster.cluster.MasterMethods;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
 import java.util.Collection;
 
@@ -14,7 +15,6 @@ import java.util.Collection;
  * journal/version-budget.md compares this with an interval for each node. Not thread-safe.
  */
 public final class CompactionThrottle {
-  public static final double MAX_INTERVAL_SECONDS = 4;
 
   // The target is lowest while this share of the nodes is saturated, which lets their backlog
   // drain.
@@ -73,7 +73,8 @@ public final class CompactionThrottle {
             * Math.min(seconds, 1)
             * Math.min(rateError, 1)
             * Math.min(intervalSeconds + INTERVAL_OFFSET_SECONDS, 1);
-    intervalSeconds = Math.clamp(intervalSeconds + change, 0, MAX_INTERVAL_SECONDS);
+    intervalSeconds =
+        Math.clamp(intervalSeconds + change, 0, MasterMethods.MAX_THROTTLE_INTERVAL_SECONDS);
   }
 
   public ThrottleStatus getStatus() {

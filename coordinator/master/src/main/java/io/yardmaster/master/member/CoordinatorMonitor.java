@@ -1,14 +1,14 @@
 package io.yardmaster.master.member;
 
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.proto.AdminRequest;
-import io.yardmaster.master.proto.CoordinatorStatus;
-import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.proto.IdBlock;

@@ -1,6 +1,6 @@
 package io.yardmaster.master.member;
 
-import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;

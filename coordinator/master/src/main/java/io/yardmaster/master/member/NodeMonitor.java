@@ -1,7 +1,7 @@
 package io.yardmaster.master.member;
 
 import com.google.common.collect.Comparators;
-import io.yardmaster.master.proto.NodeStatus;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.proto.StorageNode;

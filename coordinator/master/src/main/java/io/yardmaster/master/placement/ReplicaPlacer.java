@@ -1,10 +1,10 @@
 package io.yardmaster.master.placement;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;

@@ -1,10 +1,10 @@
 package io.yardmaster.master.term;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;

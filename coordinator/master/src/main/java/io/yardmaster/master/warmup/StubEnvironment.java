@@ -2,9 +2,9 @@ package io.yardmaster.master.warmup;
 
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.rpc.PeerClient;

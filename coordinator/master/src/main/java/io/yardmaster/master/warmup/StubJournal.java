@@ -1,12 +1,12 @@
 package io.yardmaster.master.warmup;
 
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import java.nio.ByteBuffer;
 import java.util.List;

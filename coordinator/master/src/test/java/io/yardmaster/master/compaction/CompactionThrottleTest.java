@@ -2,7 +2,7 @@ package io.yardmaster.master.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.yardmaster.master.proto.ThrottleStatus;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
 import java.time.Duration;
 import java.util.List;

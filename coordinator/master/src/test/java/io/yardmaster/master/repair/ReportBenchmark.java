@@ -3,7 +3,7 @@ package io.yardmaster.master.repair;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.Cost;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.master.scale.SyntheticJournal.ClusterSize;

@@ -2,7 +2,7 @@ package io.yardmaster.master.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;

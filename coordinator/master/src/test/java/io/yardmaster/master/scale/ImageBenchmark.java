@@ -1,6 +1,6 @@
 package io.yardmaster.master.scale;
 
-import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal.ClusterSize;
 import io.yardmaster.metadata.history.RocksDbStore;
 import java.io.IOException;

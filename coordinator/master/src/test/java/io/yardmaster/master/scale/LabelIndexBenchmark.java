@@ -1,7 +1,7 @@
 package io.yardmaster.master.scale;
 
 import com.google.common.base.CharMatcher;
-import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal.ClusterSize;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;

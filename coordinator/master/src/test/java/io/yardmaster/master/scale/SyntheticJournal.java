@@ -3,7 +3,7 @@ package io.yardmaster.master.scale;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.yardmaster.master.client.MetadataStateMachine;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;

@@ -2,10 +2,10 @@ package io.yardmaster.query.execution;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.function.BuiltInFunctions;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryExecutor;

@@ -1,11 +1,11 @@
 package io.yardmaster.server.console;
 
 import com.google.common.collect.Maps;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.proto.ClusterStatus;
-import io.yardmaster.master.proto.CoordinatorStatus;
-import io.yardmaster.master.proto.NodeStatus;
-import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;

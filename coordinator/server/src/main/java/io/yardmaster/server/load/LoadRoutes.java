@@ -1,10 +1,10 @@
 package io.yardmaster.server.load;
 
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.stream.ExpressionBinder;
 import io.yardmaster.ingest.stream.StreamLoader;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;

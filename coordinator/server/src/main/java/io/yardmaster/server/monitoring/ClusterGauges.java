@@ -1,9 +1,9 @@
 package io.yardmaster.server.monitoring;
 
 import io.micrometer.core.instrument.Gauge;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.proto.NodeStatus;
-import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;

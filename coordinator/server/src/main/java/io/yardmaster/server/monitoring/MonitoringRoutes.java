@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.ClusterHealth;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.ClusterHealth;
-import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
 import java.time.Duration;

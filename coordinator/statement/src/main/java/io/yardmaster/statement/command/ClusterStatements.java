@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;

@@ -1,6 +1,6 @@
 package io.yardmaster.statement.session;
 
-import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import java.time.Duration;

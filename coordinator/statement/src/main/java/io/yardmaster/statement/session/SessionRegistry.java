@@ -1,6 +1,6 @@
 package io.yardmaster.statement.session;
 
-import io.yardmaster.master.client.ClusterContext;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.statement.proto.KillReply;
 import io.yardmaster.statement.proto.KillRequest;

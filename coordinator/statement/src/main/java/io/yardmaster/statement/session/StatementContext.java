@@ -5,11 +5,11 @@ import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.ConsensusSettings;
-import io.yardmaster.master.client.ClusterContext;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;

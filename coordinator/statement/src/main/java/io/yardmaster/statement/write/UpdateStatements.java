@@ -8,13 +8,13 @@ import static io.yardmaster.statement.support.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
-import io.yardmaster.master.proto.AdminRequest;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;

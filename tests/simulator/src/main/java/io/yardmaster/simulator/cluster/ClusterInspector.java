@@ -1,7 +1,7 @@
 package io.yardmaster.simulator.cluster;
 
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;

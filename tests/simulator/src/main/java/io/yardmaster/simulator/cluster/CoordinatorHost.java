@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
-import io.yardmaster.master.client.ClusterContext;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.query.dispatch.StageDispatcher;

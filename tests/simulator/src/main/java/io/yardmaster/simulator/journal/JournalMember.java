@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
@@ -18,7 +19,6 @@ import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.raft.LeadershipTracker;
 import io.yardmaster.consensus.raft.ReadBarrier;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.simulator.runtime.Host;
 import io.yardmaster.simulator.runtime.Rule;

@@ -2,8 +2,8 @@ package io.yardmaster.simulator.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.consensus.Leader;
-import io.yardmaster.master.client.MetadataStateMachine;
 import io.yardmaster.simulator.runtime.Host;
 import io.yardmaster.simulator.runtime.Network;
 import io.yardmaster.simulator.runtime.Scheduler;

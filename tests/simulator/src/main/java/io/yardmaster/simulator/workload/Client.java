@@ -1,9 +1,9 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.client.MetadataView;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.cluster.SimulatedCluster;

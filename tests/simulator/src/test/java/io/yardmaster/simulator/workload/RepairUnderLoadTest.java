@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import io.yardmaster.master.proto.RepairStatus;
+import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;

@@ -1,15 +1,15 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.AwaitVisibleRequest;
+import io.yardmaster.cluster.proto.OutcomeReply;
+import io.yardmaster.cluster.proto.ReplicaPins;
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.proto.AdminRequest;
-import io.yardmaster.master.proto.AwaitVisibleRequest;
-import io.yardmaster.master.proto.OutcomeReply;
-import io.yardmaster.master.proto.ReplicaPins;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;

@@ -1,15 +1,15 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.cluster.proto.BeginExportReply;
+import io.yardmaster.cluster.proto.BeginExportRequest;
+import io.yardmaster.cluster.proto.ExportImageReply;
+import io.yardmaster.cluster.proto.ExportImageRequest;
+import io.yardmaster.cluster.proto.ExportLabelsReply;
+import io.yardmaster.cluster.proto.ExportLabelsRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.proto.BeginExportReply;
-import io.yardmaster.master.proto.BeginExportRequest;
-import io.yardmaster.master.proto.ExportImageReply;
-import io.yardmaster.master.proto.ExportImageRequest;
-import io.yardmaster.master.proto.ExportLabelsReply;
-import io.yardmaster.master.proto.ExportLabelsRequest;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.snapshot.ImageEncoder;

@@ -1,14 +1,14 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
-import io.yardmaster.master.proto.ClusterStatus;
-import io.yardmaster.master.proto.CoordinatorStatus;
-import io.yardmaster.master.proto.NodeStatus;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.Request;

@@ -1,4 +1,4 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.Settings;

@@ -1,4 +1,4 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;

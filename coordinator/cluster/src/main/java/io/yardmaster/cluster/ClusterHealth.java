@@ -1,9 +1,9 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
-import io.yardmaster.master.proto.ClusterStatus;
-import io.yardmaster.master.proto.CoordinatorStatus;
 import java.util.List;
 
 /** The master's last word on who is alive. A hint: no safety rule depends on it. Thread-safe. */

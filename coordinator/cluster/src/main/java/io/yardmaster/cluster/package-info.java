@@ -1,5 +1,5 @@
 /** What every coordinator uses to read metadata and to reach the current master. */
 @NullMarked
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import org.jspecify.annotations.NullMarked;

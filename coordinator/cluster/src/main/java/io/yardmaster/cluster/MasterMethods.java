@@ -1,17 +1,17 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.proto.AdminReply;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.AwaitVisibleRequest;
+import io.yardmaster.cluster.proto.ClusterStatus;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.OutcomeReply;
+import io.yardmaster.cluster.proto.ReplicaPins;
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.master.proto.AdminReply;
-import io.yardmaster.master.proto.AdminRequest;
-import io.yardmaster.master.proto.AwaitVisibleRequest;
-import io.yardmaster.master.proto.ClusterStatus;
-import io.yardmaster.master.proto.CoordinatorStatus;
-import io.yardmaster.master.proto.OutcomeReply;
-import io.yardmaster.master.proto.ReplicaPins;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -33,6 +33,8 @@ public final class MasterMethods {
 
   public static final RpcMethod<AdminRequest, AdminReply> ADMINISTER =
       new RpcMethod<>("master.administer", AdminRequest.parser(), AdminReply.parser());
+
+  public static final double MAX_THROTTLE_INTERVAL_SECONDS = 4;
 
   public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =
       new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());

@@ -1,4 +1,4 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.proto.StorageNode;

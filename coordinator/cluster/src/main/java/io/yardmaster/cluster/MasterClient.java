@@ -1,8 +1,8 @@
-package io.yardmaster.master.client;
+package io.yardmaster.cluster;
 
-import io.yardmaster.master.proto.AdminRequest;
-import io.yardmaster.master.proto.ThrottleRequest;
-import io.yardmaster.master.proto.ThrottleStatus;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.ThrottleRequest;
+import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
