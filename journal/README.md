@@ -1,6 +1,6 @@
 # Design decisions
 
-One file per decision, with its options, numbers and wrong guesses. G1 to G11 name the performance goals, and S1 to S12 the
+One file per decision, with its options, numbers and wrong guesses. G1 to G11 name the performance goals, and S1 to S14 the
 safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 ## Foundations
@@ -10,6 +10,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [A storage protocol of our own](own-protocol.md)
 - [Freezing the storage protocol](protocol-freeze.md)
 - [The baseline](baseline.md)
+- [A journaled feature level](feature-level.md)
 
 ## Storage node and engine
 

@@ -15,7 +15,9 @@ Comments and journal entries cite these by number.
 | S9 | Replay decides replica changes. A replica votes once it has caught up, and goes only if enough complete ones stay. |
 | S10 | Only replicas that this journal placed are dropped. DROP and TRUNCATE can be undone. |
 | S11 | A coordinator with an old or empty disk catches up before it votes or answers. |
-| S12 | Queues, buffers and caches are bounded, and overload is refused early. |
+| S12 | Queues, buffers and caches are bounded, and overload is refused early. No request stops a coordinator or a node. |
+| S13 | A cached answer equals a scan at the query's version. Deltas apply only without a gap, and no load waits for them. |
+| S14 | A new record, field or peer call is used only once the journaled feature level allows it. A member that cannot replay a record stops. |
 
 | Goal | |
 |---|---|

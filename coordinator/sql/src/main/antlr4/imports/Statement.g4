@@ -251,6 +251,7 @@ clusterStatement
   | 'ALTER' 'SYSTEM' ('ADD' | drop='DROP') ('FOLLOWER' | observer='OBSERVER') STRING_LITERAL
                                                                                  #changeCoordinators
   | 'ALTER' 'SYSTEM' 'TRANSFER' 'MASTER' ('TO' STRING_LITERAL)?                  #transferMaster
+  | 'ALTER' 'SYSTEM' 'SET' 'FEATURE' 'LEVEL' INTEGER_LITERAL                     #setFeatureLevel
   | 'ADMIN' 'REPAIR' 'TABLE' qualifiedName                                       #repairTable
   ;
 

@@ -9,6 +9,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.Request;
@@ -61,6 +62,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             .setMysqlAddress(settings.get(CoordinatorSettings.MYSQL_ADDRESS))
             .setHttpAddress(settings.get(CoordinatorSettings.HTTP_ADDRESS))
             .setAlive(true)
+            .setMaxFeatureLevel(FeatureLevel.HIGHEST)
             .build();
     view = new View(ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus));
   }

@@ -63,8 +63,13 @@ public record Setting<T>(
 
   public static Setting<Integer> ofInt(
       String name, int defaultValue, int minimum, String description) {
+    return ofInt(name, defaultValue, minimum, Integer.MAX_VALUE, description);
+  }
+
+  public static Setting<Integer> ofInt(
+      String name, int defaultValue, int minimum, int maximum, String description) {
     return new Setting<>(
-        name, String.valueOf(defaultValue), description, text -> parseInt(text, minimum));
+        name, String.valueOf(defaultValue), description, text -> parseInt(text, minimum, maximum));
   }
 
   /**
@@ -100,10 +105,11 @@ public record Setting<T>(
     return Boolean.parseBoolean(text);
   }
 
-  private static int parseInt(String text, int minimum) {
+  private static int parseInt(String text, int minimum, int maximum) {
     Long value = Longs.tryParse(text);
-    if (value == null || value < minimum || value > Integer.MAX_VALUE) {
-      throw new IllegalArgumentException("expected a 32-bit integer of at least " + minimum);
+    if (value == null || value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "expected an integer from %d to %d".formatted(minimum, maximum));
     }
     return value.intValue();
   }

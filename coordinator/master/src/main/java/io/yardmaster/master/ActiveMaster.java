@@ -1,6 +1,7 @@
 package io.yardmaster.master;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminReply;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.AwaitVisibleRequest;
@@ -98,6 +99,7 @@ final class ActiveMaster {
    * The last step replaces the cluster id, the epoch offset and the nodes, so the term restarts.
    */
   private void proposeImportStep(JournalRecord record, Consumer<Outcome> callback) {
+    term.checkReplayable(record);
     term.propose(
         record.toBuilder(),
         outcome -> {
@@ -141,6 +143,7 @@ final class ActiveMaster {
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
           transactions.holdCommits(request.getHoldCommitsTableId(), onSuccess);
+      case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case REPAIR_TABLE_ID -> {
         repairs.checkTable(request.getRepairTableId());
         onSuccess.run();
@@ -155,6 +158,14 @@ final class ActiveMaster {
                               ? onSuccess
                               : () ->
                                   reply.completeExceptionally(YardmasterException.from(failure))));
+    }
+  }
+
+  private void raiseFeatureLevel(int level, Runnable onSuccess) {
+    if (FeatureLevelChange.isRequired(term.getImage(), level, coordinators.listStatuses())) {
+      term.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> onSuccess.run());
+    } else {
+      onSuccess.run();
     }
   }
 

@@ -19,7 +19,9 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.replay.AppliedEntry;
@@ -123,12 +125,18 @@ public final class Master implements LeadershipListener {
         BeginEpoch.newBuilder()
             .setMasterAddress(newTerm.getSetting(CoordinatorSettings.RPC_ADDRESS))
             .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
+    boolean isNewCluster = newTerm.getImage().epoch() == 0;
     newTerm.propose(
         JournalRecord.newBuilder().setBeginEpoch(record),
         _ -> {
           logger.info("This coordinator is the master in epoch={}", newTerm.getImage().epoch());
           activeMaster = new ActiveMaster(newTerm);
         });
+    int bootstrapLevel = newTerm.getSetting(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
+    if (isNewCluster && bootstrapLevel > FeatureLevel.LOWEST) {
+      // It shares the entry of BeginEpoch, so no failover can separate them.
+      newTerm.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(bootstrapLevel), _ -> {});
+    }
   }
 
   /**

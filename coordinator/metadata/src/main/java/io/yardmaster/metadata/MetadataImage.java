@@ -54,6 +54,25 @@ public record MetadataImage(
     return cluster.getEpoch();
   }
 
+  public int featureLevel() {
+    return Math.max(FeatureLevel.LOWEST, cluster.getFeatureLevel());
+  }
+
+  /** Returns whether every member of the cluster knows {@code feature} (S14). */
+  public boolean supports(Feature feature) {
+    return featureLevel() >= feature.getLevel();
+  }
+
+  /** Throws {@code NOT_SUPPORTED}, naming {@code operation}, unless {@link #supports} holds. */
+  public void requireFeature(Feature feature, String operation) {
+    if (!supports(feature)) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED,
+          "%s needs feature level %d, and the cluster is at level %d: upgrade every coordinator, then run ALTER SYSTEM SET FEATURE LEVEL %2$d"
+              .formatted(operation, feature.getLevel(), featureLevel()));
+    }
+  }
+
   /** Returns a bound above the id of every object in this image and below that of any later one. */
   public long nextId() {
     return cluster.getNextId();

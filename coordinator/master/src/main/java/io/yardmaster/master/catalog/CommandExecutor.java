@@ -70,6 +70,7 @@ public final class CommandExecutor {
       record
           .setCommand(addDynamicPartitions(command))
           .addAllPlacements(placePartitions(record.getCommand()));
+      term.checkReplayable(JournalRecord.newBuilder().setCommand(record).build());
     } catch (YardmasterException e) {
       // Journaled, because an earlier attempt of this request may be in flight, or this master
       // stale.

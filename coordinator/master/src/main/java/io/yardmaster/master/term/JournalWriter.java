@@ -1,6 +1,5 @@
 package io.yardmaster.master.term;
 
-import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -29,6 +28,10 @@ final class JournalWriter {
   private final Executor termExecutor;
   private final Queue<Proposal> queue = new ArrayDeque<>();
   private MetadataImage image;
+
+  /** The feature level after the entries that have been appended, committed or not. */
+  private int formatVersion;
+
   private long queuedBytes;
   private int entriesInFlight;
   private boolean flushQueued;
@@ -38,6 +41,7 @@ final class JournalWriter {
     this.raftTerm = raftTerm;
     this.termExecutor = termExecutor;
     image = environment.stateMachine().getImage();
+    formatVersion = image.featureLevel();
   }
 
   /** Returns the image after the last entry of this writer, never that of a later master. */
@@ -65,15 +69,14 @@ final class JournalWriter {
   private void flush() {
     while (!queue.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       JournalEntry.Builder entry =
-          JournalEntry.newBuilder()
-              .setFormatVersion(MetadataFormat.VERSION)
-              .setTimeMillis(environment.loop().currentTimeMillis());
+          JournalEntry.newBuilder().setTimeMillis(environment.loop().currentTimeMillis());
       List<Proposal> batch = new ArrayList<>();
       int entryBytes = 0;
       while (!queue.isEmpty() && entryBytes < TARGET_ENTRY_BYTES) {
         Proposal proposal = queue.remove();
         batch.add(proposal);
         entry.addRecords(proposal.record());
+        formatVersion = Math.max(formatVersion, proposal.record().getRaiseFeatureLevel());
         entryBytes += proposal.record().getSerializedSize();
       }
       queuedBytes -= entryBytes;
@@ -81,7 +84,7 @@ final class JournalWriter {
       // A failed append ends the term, so it needs no handling here.
       environment
           .journal()
-          .append(raftTerm, entry.build().toByteArray())
+          .append(raftTerm, entry.setFormatVersion(formatVersion).build().toByteArray())
           .thenAccept(applied -> termExecutor.execute(() -> completeBatch(batch, applied)));
     }
   }
@@ -89,6 +92,7 @@ final class JournalWriter {
   private void completeBatch(List<Proposal> batch, AppliedEntry applied) {
     entriesInFlight--;
     image = applied.image();
+    formatVersion = Math.max(formatVersion, image.featureLevel());
     for (int index = 0; index < batch.size(); index++) {
       batch.get(index).callback().accept(applied.outcomes().get(index));
     }

@@ -1,6 +1,7 @@
 package io.yardmaster.master.term;
 
 import io.yardmaster.common.Setting;
+import io.yardmaster.metadata.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
 
@@ -59,6 +60,13 @@ public final class MasterSettings {
           "silent_coordinator_timeout",
           "30s",
           "Time after which the uncommitted loads of a silent coordinator are aborted.");
+  public static final Setting<Integer> BOOTSTRAP_FEATURE_LEVEL =
+      Setting.ofInt(
+          "bootstrap_feature_level",
+          FeatureLevel.HIGHEST,
+          FeatureLevel.LOWEST,
+          FeatureLevel.HIGHEST,
+          "Feature level of a new cluster. A lower one lets coordinators of an earlier release join.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -72,7 +80,8 @@ public final class MasterSettings {
           PLACEMENT_PERIOD,
           DISK_HIGH_WATERMARK_PERCENT,
           RECYCLE_BIN_RETENTION,
-          ID_BLOCK_TIMEOUT);
+          ID_BLOCK_TIMEOUT,
+          BOOTSTRAP_FEATURE_LEVEL);
 
   private MasterSettings() {}
 }

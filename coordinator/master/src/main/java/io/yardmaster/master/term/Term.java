@@ -10,6 +10,7 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.Lane;
@@ -79,6 +80,11 @@ public final class Term {
   /** Journals {@code record}. Records are applied, and their callbacks run, in proposal order. */
   public void propose(JournalRecord.Builder record, Consumer<Outcome> callback) {
     journalWriter.propose(record.build(), callback);
+  }
+
+  /** Throws {@code INTERNAL_ERROR} if journaling {@code record} would stop the members. */
+  public void checkReplayable(JournalRecord record) {
+    JournalReplay.checkReplayable(getHistory(), record, currentTimeMillis());
   }
 
   public boolean isJournalOverloaded() {

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cluster.MetadataStateMachine;
-import io.yardmaster.metadata.MetadataFormat;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -172,10 +172,7 @@ public final class SyntheticJournal {
   @CanIgnoreReturnValue
   public Outcome applyRecord(JournalRecord.Builder record) {
     JournalEntry entry =
-        JournalEntry.newBuilder()
-            .setFormatVersion(MetadataFormat.VERSION)
-            .addRecords(record)
-            .build();
+        JournalEntry.newBuilder().setFormatVersion(FeatureLevel.LOWEST).addRecords(record).build();
     long index = stateMachine.getImage().journalIndex() + 1;
     Outcome outcome =
         stateMachine.apply(index, 1, ByteBuffer.wrap(entry.toByteArray())).outcomes().getFirst();

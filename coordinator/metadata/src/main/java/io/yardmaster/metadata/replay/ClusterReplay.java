@@ -5,7 +5,7 @@ import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.IdBlock;
 
-/** Epochs (S1) and blocks of txn_ids (S4). */
+/** Epochs (S1), the feature level (S14) and blocks of txn_ids (S4). */
 record ClusterReplay(Draft draft) {
   /** A block outlasts most processes, and two million blocks stay exact as JSON numbers. */
   private static final long ID_BLOCK_SIZE = 1L << 32;
@@ -20,6 +20,12 @@ record ClusterReplay(Draft draft) {
             .setEpoch(cluster.getEpochOffset() + term)
             .setMasterAddress(record.getMasterAddress())
             .build();
+  }
+
+  void raiseFeatureLevel(int level) {
+    if (level > draft.toImage().featureLevel()) {
+      draft.cluster = draft.cluster.toBuilder().setFeatureLevel(level).build();
+    }
   }
 
   long openIdBlock(Command.OpenIdBlock command) {

@@ -38,8 +38,7 @@ record ImportReplay(Draft draft) {
       case IMAGE_CHUNK ->
           draft.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
       case FINISH -> finishImport(step.getFinish());
-      case KIND_NOT_SET ->
-          throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The import step has no kind");
+      case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(step, "import step");
     }
   }
 
@@ -85,6 +84,7 @@ record ImportReplay(Draft draft) {
             .setEpoch(draft.cluster.getEpoch())
             .setMasterAddress(draft.cluster.getMasterAddress())
             .setManifestDigest(draft.cluster.getManifestDigest())
+            .setFeatureLevel(draft.cluster.getFeatureLevel())
             .clearImportingClusterId()
             .build();
     draft.nodes = image.nodes();

@@ -1,9 +1,11 @@
 package io.yardmaster.metadata.replay;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.MetadataFormat;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
@@ -14,9 +16,11 @@ import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.ReplicaChange;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +31,15 @@ public final class JournalReplay {
   private JournalReplay() {}
 
   /**
-   * Returns the result of {@code entry}; does not modify {@code image}. No record can make it
-   * throw, because that would stop every coordinator at the same index.
+   * Returns the result of {@code entry}; does not modify {@code image}. A record that the metadata
+   * does not permit is rejected. One that cannot be replayed throws, which stops this member:
+   * skipping it would let the members diverge (S14).
    *
    * @throws UncheckedIOException if the store fails, or if a later release wrote the entry
    */
   public static AppliedEntry applyEntry(
       MetadataImage image, KeyValueStore store, long index, long term, JournalEntry entry) {
-    MetadataFormat.checkVersion(entry.getFormatVersion());
+    FeatureLevel.checkFormatVersion(entry.getFormatVersion());
     VersionedStore versionedStore = new VersionedStore(store, image.journalIndex());
     MetadataImage currentImage =
         new Draft(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
@@ -52,7 +57,7 @@ public final class JournalReplay {
         } catch (UncheckedIOException e) {
           throw e;
         } catch (RuntimeException e) {
-          outcome = toRefusal(index, e);
+          outcome = toRejection(currentImage, e);
         }
         if (!requestId.isEmpty()) {
           history.putCommandOutcome(requestId, outcome);
@@ -76,6 +81,24 @@ public final class JournalReplay {
     }
   }
 
+  /**
+   * Throws {@code INTERNAL_ERROR} if replay of {@code record} as the next one would meet a defect,
+   * so that the master fails one statement instead of stopping every member. Changes nothing.
+   */
+  public static void checkReplayable(History history, JournalRecord record, long timeMillis) {
+    try {
+      applyRecord(
+          new Draft(history, history.image().journalIndex(), timeMillis), /* term= */ 0, record);
+    } catch (RuntimeException e) {
+      YardmasterException exception = YardmasterException.from(e);
+      if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
+        logger.error(
+            "Not journaling a record of kind={} that cannot be replayed", record.getKindCase(), e);
+        throw exception;
+      }
+    }
+  }
+
   private static Outcome applyRecord(Draft draft, long term, JournalRecord record) {
     Outcome outcome = Outcome.getDefaultInstance();
     switch (record.getKindCase()) {
@@ -92,8 +115,10 @@ public final class JournalReplay {
       case PURGE -> new RecycleReplay(draft).purgeExpired(record.getPurge());
       case IMPORT_STEP -> new ImportReplay(draft).applyStep(record.getImportStep());
       case NODE_CHECKED -> new NodeReplay(draft).markChecked(record.getNodeChecked());
+      case RAISE_FEATURE_LEVEL ->
+          new ClusterReplay(draft).raiseFeatureLevel(record.getRaiseFeatureLevel());
       case COMMAND -> outcome = applyCommand(draft, record.getCommand());
-      case KIND_NOT_SET -> throw createUnknownKindError();
+      case KIND_NOT_SET -> throw createUnknownKindError(record, "journal record");
     }
     return outcome;
   }
@@ -134,7 +159,7 @@ public final class JournalReplay {
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(draft).openIdBlock(command.getOpenIdBlock());
-      case KIND_NOT_SET -> throw createUnknownKindError();
+      case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");
     }
     return Outcome.newBuilder()
         .setObjectId(objectId)
@@ -142,14 +167,29 @@ public final class JournalReplay {
         .build();
   }
 
-  static YardmasterException createUnknownKindError() {
-    return new YardmasterException(ErrorCode.INVALID_ARGUMENT, "The journal record has no kind");
+  /** Returns a rejection if {@code message} is empty, and a fatal error if its kind is unknown. */
+  static RuntimeException createUnknownKindError(Message message, String description) {
+    Set<Integer> fieldNumbers = message.getUnknownFields().asMap().keySet();
+    return fieldNumbers.isEmpty()
+        ? new YardmasterException(
+            ErrorCode.INVALID_ARGUMENT, "The %s has no kind".formatted(description))
+        : new UncheckedIOException(
+            new IOException(
+                "Cannot replay a %s with unknown fieldNumbers=%s: a later release wrote it"
+                    .formatted(description, fieldNumbers)));
   }
 
-  private static Outcome toRefusal(long index, RuntimeException failure) {
+  private static Outcome toRejection(MetadataImage image, RuntimeException failure) {
     YardmasterException exception = YardmasterException.from(failure);
     if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
-      logger.error("Refusing a record at journalIndex={} that cannot be applied", index, failure);
+      if (image.supports(Feature.STOP_ON_REPLAY_DEFECT)) {
+        throw new IllegalStateException(
+            "Cannot replay a record at journalIndex=" + image.journalIndex(), failure);
+      }
+      logger.error(
+          "Rejecting a record at journalIndex={} that cannot be applied",
+          image.journalIndex(),
+          failure);
     }
     return Outcome.newBuilder()
         .setErrorCode(exception.getCode().name())

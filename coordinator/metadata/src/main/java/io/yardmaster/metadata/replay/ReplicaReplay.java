@@ -42,7 +42,7 @@ final class ReplicaReplay {
               tablet.withReplica(
                   getReplica(change.getQuarantineReplicaId()).withState(ReplicaState.QUARANTINED));
           case REMOVE_REPLICA_ID -> removeReplica(tablet, getReplica(change.getRemoveReplicaId()));
-          case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError();
+          case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(change, "journal record");
         };
     draft.putPartition(partition.withLayout(replaceTablet(changedTablet)));
   }

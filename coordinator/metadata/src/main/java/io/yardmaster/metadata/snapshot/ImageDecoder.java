@@ -6,7 +6,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
-import io.yardmaster.metadata.MetadataFormat;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -73,7 +73,7 @@ public final class ImageDecoder {
   private void addEntry(ImageEntry entry) {
     switch (entry.getKindCase()) {
       case HEADER -> {
-        MetadataFormat.checkVersion(entry.getHeader().getFormatVersion());
+        FeatureLevel.checkFormatVersion(entry.getHeader().getFormatVersion());
         journalIndex = entry.getHeader().getJournalIndex();
         cluster = entry.getHeader().getCluster();
       }

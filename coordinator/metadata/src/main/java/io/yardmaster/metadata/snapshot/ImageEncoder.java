@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
-import io.yardmaster.metadata.MetadataFormat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -50,7 +49,7 @@ public final class ImageEncoder {
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
     ImageEntry.Header.Builder header =
         ImageEntry.Header.newBuilder()
-            .setFormatVersion(MetadataFormat.VERSION)
+            .setFormatVersion(image.featureLevel())
             .setJournalIndex(image.journalIndex())
             .setCluster(image.cluster());
     return Streams.concat(

@@ -1,7 +1,6 @@
 package io.yardmaster.metadata.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
@@ -11,7 +10,6 @@ import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.Commit;
-import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -127,15 +125,6 @@ class CatalogReplayTest extends ReplayTestBase {
 
     assertThat(image.catalog()).isSameAs(catalog);
     assertThat(getPartition("p10").layout()).isSameAs(layout);
-  }
-
-  @Test
-  void refusesEntryOfLaterRelease() {
-    assertThatThrownBy(
-            () ->
-                JournalReplay.applyEntry(
-                    image, store, 100, 1, JournalEntry.newBuilder().setFormatVersion(2).build()))
-        .hasMessageContaining("formatVersion=2");
   }
 
   /** Returns the error code. */

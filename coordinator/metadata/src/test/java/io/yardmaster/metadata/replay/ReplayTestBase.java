@@ -3,7 +3,7 @@ package io.yardmaster.metadata.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.yardmaster.metadata.MetadataFormat;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedEvidence;
@@ -54,6 +54,7 @@ abstract class ReplayTestBase {
   @BeforeEach
   void createCluster() throws IOException {
     store = new RocksDbStore(directory.resolve("history"));
+    raiseFeatureLevel(getInitialFeatureLevel());
     execute(
         Command.newBuilder()
             .setAddNodes(
@@ -74,6 +75,14 @@ abstract class ReplayTestBase {
     store.close();
   }
 
+  int getInitialFeatureLevel() {
+    return FeatureLevel.HIGHEST;
+  }
+
+  Outcome raiseFeatureLevel(int level) {
+    return apply(JournalRecord.newBuilder().setRaiseFeatureLevel(level));
+  }
+
   Outcome apply(JournalRecord.Builder record) {
     return applyAll(List.of(record.build())).getFirst();
   }
@@ -81,7 +90,7 @@ abstract class ReplayTestBase {
   List<Outcome> applyAll(List<JournalRecord> records) {
     entries.add(
         JournalEntry.newBuilder()
-            .setFormatVersion(MetadataFormat.VERSION)
+            .setFormatVersion(FeatureLevel.HIGHEST)
             .addAllRecords(records)
             .build());
     AppliedEntry applied =

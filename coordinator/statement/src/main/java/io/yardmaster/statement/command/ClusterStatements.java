@@ -5,7 +5,10 @@ import static io.yardmaster.sql.Syntax.decodeString;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -17,6 +20,7 @@ import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
+import io.yardmaster.sql.grammar.SqlParser.SetFeatureLevelContext;
 import io.yardmaster.sql.grammar.SqlParser.StringListContext;
 import io.yardmaster.sql.grammar.SqlParser.TransferMasterContext;
 import io.yardmaster.statement.security.Privilege;
@@ -55,9 +59,21 @@ public final class ClusterStatements {
                       Command.DecommissionNodes.newBuilder()
                           .addAllAddresses(resolveNodes(decommission.stringList()))
                           .setCancel(decommission.cancel != null)));
+      case SetFeatureLevelContext set ->
+          setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
       default ->
           Futures.await(
               context.getCluster().master().administer(createAdminRequest(statement).build()));
+    }
+  }
+
+  /** The master checks the members too, unless its own release predates feature levels. */
+  private void setFeatureLevel(int level) {
+    ClusterContext cluster = context.getCluster();
+    if (FeatureLevelChange.isRequired(
+        context.getImage(), level, cluster.health().getStatus().getCoordinatorsList())) {
+      Futures.await(
+          cluster.master().administer(AdminRequest.newBuilder().setFeatureLevel(level).build()));
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cluster.ClusterHealth;
+import io.yardmaster.cluster.FeatureLevelChange;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.Membership;
@@ -125,6 +126,8 @@ public final class ClusterListings {
         .addText("Alive", CoordinatorStatus::getAlive)
         .addInteger("ReplayedJournalId", CoordinatorStatus::getJournalIndex)
         .addInteger("Epoch", _ -> cluster.getEpoch())
+        .addInteger("FeatureLevel", _ -> context.getImage().featureLevel())
+        .addInteger("MaxFeatureLevel", FeatureLevelChange::getMaxLevel)
         .build(
             () ->
                 Stream.concat(members.voters().stream(), members.observers().stream())

@@ -1,0 +1,29 @@
+# A journaled feature level
+
+## Problem
+
+Release 0.1.0 ignores unknown fields and turns an unknown record into a rejection. In a cluster of two releases, one coordinator
+would apply a record that another skips, and nothing would show it. A higher format version halts 0.1.0 instead, so it cannot
+simply be raised either. Nearly every fix after 0.1.0 needs a new field or a new meaning of an old record.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Stop all coordinators to upgrade | Minutes without loads, and no way back after the first new record. |
+| The master raises the level when all members support it | The last restart would silently end the chance to go back. |
+| A level for each feature | More combinations than anyone would test. |
+| **One level, raised by the operator** | Chosen. `Feature` maps each change to its level, so call sites name the change and not a number. |
+
+## Decisions
+
+- **The level is the format version.** The entry that raises it already has the new version. 0.1.0 has no other check that stops
+  it, so an old member that the master overlooked halts at exactly that entry. Below the level, entries and snapshots are what
+  0.1.0 writes.
+- **A new cluster raises it in the entry of its first `BeginEpoch`,** so no failover leaves a new cluster at level 1.
+- **A defect in replay stops the member, from level 2 on.** At level 1 it stays a rejection, because old journals may hold such
+  records. Stopping is dangerous too: replay is deterministic, so one bad statement would stop every member, at every restart.
+  The master therefore replays each command and import step on a copy before it journals it, and fails the statement instead.
+  Commits are not tried first: they carry no user-defined structure, and they are the hot path.
+- **The member check runs twice,** on the statement's coordinator and on the master. A master of 0.1.0 would answer the unknown
+  request with a misleading error.
