@@ -16,11 +16,11 @@ for loads sent to the survivors. Answers were checked after each of these faults
 | Nothing | 348 (320-455) | 341 (251-465) |
 | `ConnectionWarmer` | 388 (252-467) | 422 (189-525) |
 | Holding calls until `BeginEpoch` | 345 (260-424) | 348 (115-535) |
-| `OrderGate` | 394 (302-502) | 422 (301-532) |
+| `PendingCommandQueue` | 394 (302-502) | 422 (301-532) |
 | The probe's wait for the election | 357 (262-388) | 360 (206-421) |
 | All four | 395 (338-862) | 393 (288-1,364) |
 
-The row of `OrderGate` shows the noise: in five of its kills no order preceded a heartbeat, so the switch had no effect, and
+The row of `PendingCommandQueue` shows the noise: in five of its kills no order preceded a heartbeat, so the switch had no effect, and
 their median is 394 too. Up to 12 calls arrived before `BeginEpoch`. A probe arrived during the election in one of the 54 kills.
 
 ## At three times the rate, from the election
@@ -34,7 +34,7 @@ Its time limit ended it during the 38th of 40 kills.
 | Nothing | 7 | 362 (195-437) |
 | `ConnectionWarmer` | 8 | 504 (172-932) |
 | Holding calls | 8 | 344 (231-760) |
-| `OrderGate` | 7 | 368 (134-922) |
+| `PendingCommandQueue` | 7 | 368 (134-922) |
 | All four | 7 | 411 (247-697) |
 
 The figure rose from about 220 to about 700 ms over the eight minutes, which explains much of each range. The growing partitions
@@ -51,7 +51,7 @@ We had expected each change to save a backoff of up to 320 ms. Together they sav
 |---|---|---|---|
 | `ConnectionWarmer` | 40 and 140 ms at the median, with overlapping ranges | Two idle connections per node on each follower | Kept |
 | Holding calls | None | 16 lines | Removed in b4c2828 |
-| `OrderGate` | None resolved | One class, and a set look-up per order | Kept, because since 4cfbeec, which these runs precede, it triggers a node's deferred first heartbeat |
+| `PendingCommandQueue` | None resolved | One class, and a set look-up per order | Kept, because since 4cfbeec, which these runs precede, it triggers a node's deferred first heartbeat |
 | The probe's wait | None after a kill; perhaps 150 ms after half of the pauses | One line | Kept |
 
 `MasterWarmUp` was not run again, so its only figures are those of [six starved nodes](failover-time.md#cold-code).

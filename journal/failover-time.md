@@ -41,7 +41,7 @@ second, probably because a slow member had not yet read its granted pre-vote whe
 |---|---|---|
 | Two new connections per node | nodes | `ConnectionWarmer` keeps them open on every coordinator. |
 | Commits that arrived before `BeginEpoch` had committed were refused, and backed off. | | The master holds them. |
-| Publishes overtook the first heartbeat, got `FUTURE_EPOCH` and backed off for up to 320 ms. After 600 ms each of their tablets was checked for repair. | nodes, loads | `OrderGate` holds a node's orders until its heartbeat has ended. |
+| Publishes overtook the first heartbeat, got `FUTURE_EPOCH` and backed off for up to 320 ms. After 600 ms each of their tablets was checked for repair. | nodes, loads | `PendingCommandQueue` holds a node's orders until its heartbeat has ended. |
 | A healthy follower failed its peers' probes while it knew no leader. Their forwarded loads were then written twice, and the label conflicts aborted whole groups. | loads | The probe waits for the election. |
 | About 280 classes and lambdas were loaded one after another, most on the master's loop. | CPU contention | `MasterWarmUp` |
 
@@ -63,7 +63,7 @@ One kill per run, alternating, with 6 nodes on an 8-core VM at a load average of
 
 These runs precede the second pre-vote rule, and the machine's load varied too much to rank the first and last rows. They do show
 that cold code alone can cost seconds under starvation. The middle row may also be worse than the first for a reason: with
-`OrderGate`, the cold heartbeat and publish paths run in sequence. One further run with the warm-up, at a load average of 35,
+`PendingCommandQueue`, the cold heartbeat and publish paths run in sequence. One further run with the warm-up, at a load average of 35,
 stalled for 377 ms. The Raft library's leader code and the report path are still cold.
 
 ## On 300 nodes

@@ -47,7 +47,7 @@ left nobody electable, so a leaderless member asks again.
 
 ## Evidence
 
-`VoterAmnesiaTest` runs the case above with nine disk faults, on real sockets and files. With the floor check removed from
+`VoterStateLossTest` runs the case above with nine disk faults, on real sockets and files. With the floor check removed from
 vote requests, `voterBelowItsFloorElectsNoLaggingVoter` elects the lagging voter. `RandomFaultTest` mixes wipes,
 rollbacks, reboots and partitions under writes and reads. Its long form found two shutdown faults: a snapshot that
 finished after `close` recreated the watermark, and `close` could interrupt the library's start and leave RocksDB locked.

@@ -54,5 +54,5 @@ public interface MasterClient {
    */
   void pinReplicas(Collection<Long> partitionIds, Duration timeout);
 
-  CompletableFuture<Void> administer(AdminRequest request);
+  CompletableFuture<Void> executeAdminRequest(AdminRequest request);
 }

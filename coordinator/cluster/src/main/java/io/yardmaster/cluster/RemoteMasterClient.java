@@ -140,7 +140,7 @@ public final class RemoteMasterClient implements MasterClient {
   }
 
   @Override
-  public CompletableFuture<Void> administer(AdminRequest request) {
+  public CompletableFuture<Void> executeAdminRequest(AdminRequest request) {
     if (request.getRemoveCoordinator().equals(ownAddress)) {
       return CompletableFuture.failedFuture(
           new YardmasterException(

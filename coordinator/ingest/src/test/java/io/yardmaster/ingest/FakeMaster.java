@@ -270,7 +270,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   }
 
   @Override
-  public CompletableFuture<Void> administer(AdminRequest request) {
+  public CompletableFuture<Void> executeAdminRequest(AdminRequest request) {
     throw new UnsupportedOperationException();
   }
 

@@ -18,10 +18,10 @@ import io.yardmaster.master.catalog.CommandExecutor;
 import io.yardmaster.master.catalog.ReplicaCreator;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.CoordinatorMonitor;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.member.NodeOrders;
 import io.yardmaster.master.placement.ReplicaPlacer;
-import io.yardmaster.master.repair.ClusterSurveyor;
+import io.yardmaster.master.repair.PlacementScanner;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.repair.ReportReconciler;
 import io.yardmaster.master.term.Term;
@@ -54,20 +54,24 @@ final class ActiveMaster {
     coordinators = new CoordinatorMonitor(term, nodes);
     compaction = new CompactionMonitor(term, nodes);
     ReplicaPlacer placer = new ReplicaPlacer(term, nodes);
-    NodeOrders orders = new NodeOrders(term);
-    repairs = new RepairScheduler(term, nodes, placer, orders);
-    reports = new ReportReconciler(term, repairs, orders);
+    NodeCommands nodeCommands = new NodeCommands(term);
+    repairs = new RepairScheduler(term, nodes, placer, nodeCommands);
+    reports = new ReportReconciler(term, repairs, nodeCommands);
     transactions =
         new TransactionManager(
-            term, new Publisher(term, nodes, repairs, orders, compaction), repairs, orders);
-    commands = new CommandExecutor(term, nodes, placer, new ReplicaCreator(term, repairs, orders));
+            term,
+            new Publisher(term, nodes, repairs, nodeCommands, compaction),
+            repairs,
+            nodeCommands);
+    commands =
+        new CommandExecutor(term, nodes, placer, new ReplicaCreator(term, repairs, nodeCommands));
 
     nodes.start(reports::requestReport);
     transactions.start();
     commands.start();
     coordinators.start();
     compaction.start();
-    new ClusterSurveyor(term, nodes, placer, repairs, compaction).start();
+    new PlacementScanner(term, nodes, placer, repairs, compaction).start();
     new CatalogMaintenance(term, commands).start();
   }
 
@@ -138,7 +142,7 @@ final class ActiveMaster {
     reply.complete(ReplicaPins.getDefaultInstance());
   }
 
-  void administer(AdminRequest request, CompletableFuture<AdminReply> reply) {
+  void executeAdminRequest(AdminRequest request, CompletableFuture<AdminReply> reply) {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->

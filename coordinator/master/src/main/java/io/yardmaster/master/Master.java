@@ -51,7 +51,7 @@ public final class Master implements LeadershipListener {
   }
 
   private final MasterEnvironment environment;
-  private final Map<Long, CompletableFuture<?>> unansweredReplies = new LinkedHashMap<>();
+  private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
 
   private long nextCallId;
   private @Nullable Term term;
@@ -69,7 +69,7 @@ public final class Master implements LeadershipListener {
     master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
     master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
     master.register(MasterMethods.PIN_REPLICAS, ActiveMaster::pinReplicas);
-    master.register(MasterMethods.ADMINISTER, ActiveMaster::administer);
+    master.register(MasterMethods.ADMINISTER, ActiveMaster::executeAdminRequest);
     environment.peerServer().registerReportHandler(master::acceptReport);
 
     Settings settings = environment.settings();
@@ -154,7 +154,7 @@ public final class Master implements LeadershipListener {
     }
     term = null;
     activeMaster = null;
-    List<CompletableFuture<?>> replies = List.copyOf(unansweredReplies.values());
+    List<CompletableFuture<?>> replies = List.copyOf(pendingReplies.values());
     replies.forEach(Master::refuseAsNotMaster);
   }
 
@@ -181,10 +181,10 @@ public final class Master implements LeadershipListener {
     // Only the loop completes this future, whereas the caller's can time out on any thread.
     CompletableFuture<R> reply = new CompletableFuture<>();
     long callId = nextCallId++;
-    unansweredReplies.put(callId, reply);
+    pendingReplies.put(callId, reply);
     reply.whenComplete(
         (value, failure) -> {
-          unansweredReplies.remove(callId);
+          pendingReplies.remove(callId);
           if (failure == null) {
             callerReply.complete(value);
           } else {

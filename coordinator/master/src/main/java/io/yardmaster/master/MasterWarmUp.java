@@ -16,7 +16,7 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -120,7 +120,7 @@ public final class MasterWarmUp {
     for (StorageNode node : image.nodes().values()) {
       staged
           .addNodeIds(node.getId())
-          .addIncarnationHashes(StagedEvidence.hashIncarnation(node.getIncarnationId()));
+          .addIncarnationHashes(StagedAcknowledgments.hashIncarnation(node.getIncarnationId()));
     }
     AwaitVisibleRequest request =
         AwaitVisibleRequest.newBuilder()

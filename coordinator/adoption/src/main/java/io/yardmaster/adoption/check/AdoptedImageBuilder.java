@@ -14,7 +14,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.ClusterState;
@@ -168,7 +168,8 @@ final class AdoptedImageBuilder {
     for (ReachedNode node : probe.nodes()) {
       staged
           .addNodeIds(node.id())
-          .addIncarnationHashes(StagedEvidence.hashIncarnation(node.info().getIncarnationId()));
+          .addIncarnationHashes(
+              StagedAcknowledgments.hashIncarnation(node.info().getIncarnationId()));
     }
     for (ObservedPartition observed : target.listPartitions(transaction)) {
       Set<Long> holderIds =

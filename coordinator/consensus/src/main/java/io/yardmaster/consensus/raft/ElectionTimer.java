@@ -34,7 +34,7 @@ final class ElectionTimer {
   private static final int MAX_TIMEOUT_FACTOR = 5;
 
   /** The time since the leader's last message. A message or a new term ends it. */
-  private record Silence(long term, long startNanos) {}
+  private record HeartbeatGap(long term, long startNanos) {}
 
   private final NodeImpl node;
   private final DurableState state;
@@ -44,8 +44,8 @@ final class ElectionTimer {
   private final int baseTimeoutMillis;
   private volatile long lastLeaderMessageNanos = System.nanoTime();
 
-  /** The latest silence in which the leader's port refused a connection. */
-  private volatile @Nullable Silence refusedSilence;
+  /** The latest heartbeat gap in which the leader's port refused a connection. */
+  private volatile @Nullable HeartbeatGap unreachableLeaderGap;
 
   private long lastTermWithLeader;
   private @Nullable CompletableFuture<MemberState> probe;
@@ -86,7 +86,7 @@ final class ElectionTimer {
 
   /** Thread-safe. */
   int getTimeoutMillis() {
-    if (getSilence().equals(refusedSilence)) {
+    if (getHeartbeatGap().equals(unreachableLeaderGap)) {
       return HEARTBEATS_BEFORE_PROBE * heartbeatMillis;
     }
     return Ints.saturatedCast(
@@ -105,7 +105,7 @@ final class ElectionTimer {
   /** Returns whether a working election timer would have given up on the leader long ago. */
   boolean isOverdue() {
     return node.getLeaderId() != null
-        && isSilentForMillis(2L * Math.max(baseTimeoutMillis, getTimeoutMillis()));
+        && isHeartbeatExpired(2L * Math.max(baseTimeoutMillis, getTimeoutMillis()));
   }
 
   /** Call it periodically, from one thread. */
@@ -118,7 +118,7 @@ final class ElectionTimer {
     if (node.isLeader(false)) {
       recordLeaderMessage();
     }
-    if (leader == null || !isSilentForMillis((long) HEARTBEATS_BEFORE_PROBE * heartbeatMillis)) {
+    if (leader == null || !isHeartbeatExpired((long) HEARTBEATS_BEFORE_PROBE * heartbeatMillis)) {
       probe = null;
     } else if (probe == null || probe.isDone()) {
       probe = probeLeader(PeerSets.getAddress(leader));
@@ -126,14 +126,14 @@ final class ElectionTimer {
   }
 
   private CompletableFuture<MemberState> probeLeader(String address) {
-    Silence silence = getSilence();
+    HeartbeatGap gap = getHeartbeatGap();
     return client
         .fetchState(address)
         .whenComplete(
             (_, failure) -> {
               if (failure instanceof RpcException exception
                   && exception.getReason() == Reason.UNREACHABLE) {
-                refusedSilence = silence;
+                unreachableLeaderGap = gap;
               }
             });
   }
@@ -148,11 +148,11 @@ final class ElectionTimer {
         + Math.clamp(2 * failedElectionCount, 0, MAX_TIMEOUT_FACTOR) * baseTimeoutMillis;
   }
 
-  private Silence getSilence() {
-    return new Silence(state.getMember().getTerm(), lastLeaderMessageNanos);
+  private HeartbeatGap getHeartbeatGap() {
+    return new HeartbeatGap(state.getMember().getTerm(), lastLeaderMessageNanos);
   }
 
-  private boolean isSilentForMillis(long millis) {
+  private boolean isHeartbeatExpired(long millis) {
     return System.nanoTime() - lastLeaderMessageNanos > TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

@@ -23,7 +23,7 @@ public final class JournalAdministration {
    * each of {@code voterAddresses}; the cluster elects a master when all of them have started.
    *
    * <p>It writes no watermark, so a directory that is bootstrapped by mistake at the address of an
-   * existing voter still surveys the others, and recovers like an empty one.
+   * existing voter still polls the others, and recovers like an empty one.
    */
   public static void bootstrap(Path dataDirectory, List<String> voterAddresses) {
     if (voterAddresses.isEmpty()

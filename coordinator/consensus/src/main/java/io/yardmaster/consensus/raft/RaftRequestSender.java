@@ -41,7 +41,7 @@ final class RaftRequestSender {
   private final DurableState state;
   private final SnapshotManager snapshots;
   private final PreVoteArbiter preVoteArbiter;
-  private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<String> unresponsiveAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
       PeerClient client,
@@ -89,9 +89,9 @@ final class RaftRequestSender {
 
   /** Logs changes only. The library's own warnings repeat several times a second. */
   private void logReachability(String address, @Nullable Throwable failure) {
-    if (failure != null && silentAddresses.add(address)) {
+    if (failure != null && unresponsiveAddresses.add(address)) {
       logger.warn("The coordinator at {} does not answer: {}", address, failure.getMessage());
-    } else if (failure == null && silentAddresses.remove(address)) {
+    } else if (failure == null && unresponsiveAddresses.remove(address)) {
       logger.info("The coordinator at {} answers again", address);
     }
   }

@@ -122,7 +122,7 @@ final class RunningJournal implements AutoCloseable {
   }
 
   /**
-   * Answers a survey, and blocks until the in-memory log is durable: a leader sends entries before
+   * Answers a poll, and blocks until the in-memory log is durable: a leader sends entries before
    * its own write, so the asking member may have acknowledged some that are not on this disk yet.
    */
   MemberState describeMember() {

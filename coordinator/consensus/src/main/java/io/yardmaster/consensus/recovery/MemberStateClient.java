@@ -38,18 +38,19 @@ public final class MemberStateClient {
    * Asks every voter twice, and blocks until each has answered or failed. With one round, two
    * members that recover at once could each miss the term in which the other had voted.
    */
-  Survey surveyVoters(String ownAddress, List<String> configuredPeers) throws InterruptedException {
-    Survey firstRound = runRound(ownAddress, configuredPeers);
-    return firstRound.getSilentAddresses().isEmpty()
+  VoterPoll pollVoters(String ownAddress, List<String> configuredPeers)
+      throws InterruptedException {
+    VoterPoll firstRound = runRound(ownAddress, configuredPeers);
+    return firstRound.getUnresponsiveAddresses().isEmpty()
         ? firstRound.mergeNextRound(runRound(ownAddress, configuredPeers))
         : firstRound;
   }
 
   /** Asks this member and the configured peers, and then the voters that their answers name. */
-  private Survey runRound(String ownAddress, List<String> configuredPeers)
+  private VoterPoll runRound(String ownAddress, List<String> configuredPeers)
       throws InterruptedException {
     Map<String, MemberState> states = new TreeMap<>();
-    Survey survey = new Survey(ownAddress, states, configuredPeers);
+    VoterPoll poll = new VoterPoll(ownAddress, states, configuredPeers);
     Set<String> askedAddresses = new HashSet<>();
     Set<String> newAddresses = Sets.union(Set.of(ownAddress), Set.copyOf(configuredPeers));
     while (askedAddresses.addAll(newAddresses)) {
@@ -58,11 +59,11 @@ public final class MemberStateClient {
         try {
           states.put(call.getKey(), call.getValue().get());
         } catch (ExecutionException e) {
-          // The survey reports the address as silent if its answer is needed.
+          // The poll reports the address as silent if its answer is needed.
         }
       }
-      newAddresses = Sets.difference(survey.getVoterAddresses(), askedAddresses).immutableCopy();
+      newAddresses = Sets.difference(poll.getVoterAddresses(), askedAddresses).immutableCopy();
     }
-    return survey;
+    return poll;
   }
 }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A disk that holds its watermark starts as in plain Raft.
- *   <li>Otherwise the member surveys all voters. It adopts their highest term with its vote already
+ *   <li>Otherwise the member polls all voters. It adopts their highest term with its vote already
  *       spent, and their highest log position as its floor.
  *   <li>If a voter stays silent while the others have a leader, the member takes a new peer id,
  *       which has no past to forget, and asks the leader to replace the old one.
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class VoterRecovery {
   private static final Logger logger = LoggerFactory.getLogger(VoterRecovery.class);
-  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String OVERRIDE_ADVICE =
       "'yardmaster force-recovery --config FILE' continues with the disks that answer, and can lose acknowledged loads.";
 
@@ -50,7 +50,7 @@ public final class VoterRecovery {
   private final DiskInspection disk;
   private final DurableState state;
   private final MemberStateClient client;
-  private Set<String> surveyedVoters = Set.of();
+  private Set<String> polledVoters = Set.of();
   private volatile String waitReason = "";
 
   public VoterRecovery(
@@ -76,19 +76,19 @@ public final class VoterRecovery {
     }
     Stopwatch leaderDuration = Stopwatch.createStarted();
     while (true) {
-      Survey survey = surveyVoters();
-      if (canTrustSurvey(survey)) {
-        adoptFloor(survey);
+      VoterPoll poll = pollVoters();
+      if (canTrustPoll(poll)) {
+        adoptFloor(poll);
         break;
       }
-      boolean voter = survey.getVoterAddresses().contains(ownAddress);
-      if (!survey.hasLeader()) {
+      boolean voter = poll.getVoterAddresses().contains(ownAddress);
+      if (!poll.hasLeader()) {
         leaderDuration.reset().start();
       } else if (!voter || leaderDuration.elapsed().compareTo(replacementDelay) >= 0) {
         adoptNewPeerId(voter);
         break;
       }
-      Thread.sleep(SURVEY_INTERVAL);
+      Thread.sleep(POLL_INTERVAL);
     }
     waitReason = "";
     if (!disk.damagedPaths().isEmpty()) {
@@ -101,9 +101,9 @@ public final class VoterRecovery {
    * leader: the floor may be an uncommitted entry that has since been truncated everywhere.
    */
   public void refreshLogFloor() throws IOException, InterruptedException {
-    Survey survey = surveyVoters();
-    if (canTrustSurvey(survey)) {
-      state.setLogFloor(survey.getLogFloor());
+    VoterPoll poll = pollVoters();
+    if (canTrustPoll(poll)) {
+      state.setLogFloor(poll.getLogFloor());
     }
   }
 
@@ -124,36 +124,36 @@ public final class VoterRecovery {
     return waitReason;
   }
 
-  /** Returns the configured peers and the voters that the last survey found. */
+  /** Returns the configured peers and the voters that the last poll found. */
   public Set<String> getKnownAddresses() {
-    return Sets.union(Set.copyOf(configuredPeers), surveyedVoters);
+    return Sets.union(Set.copyOf(configuredPeers), polledVoters);
   }
 
-  private Survey surveyVoters() throws InterruptedException {
-    Survey survey = client.surveyVoters(ownAddress, configuredPeers);
-    surveyedVoters = survey.getVoterAddresses();
-    String reason = survey.isConclusive() ? "" : describeWait(survey);
+  private VoterPoll pollVoters() throws InterruptedException {
+    VoterPoll poll = client.pollVoters(ownAddress, configuredPeers);
+    polledVoters = poll.getVoterAddresses();
+    String reason = poll.isConclusive() ? "" : describeWait(poll);
     if (!reason.isEmpty() && !reason.equals(waitReason)) {
       logger.warn(reason);
     }
     waitReason = reason;
-    return survey;
+    return poll;
   }
 
-  private boolean canTrustSurvey(Survey survey) {
-    return survey.isConclusive()
-        || (!survey.getVoterAddresses().isEmpty() && Files.exists(directory.overrideFile()));
+  private boolean canTrustPoll(VoterPoll poll) {
+    return poll.isConclusive()
+        || (!poll.getVoterAddresses().isEmpty() && Files.exists(directory.overrideFile()));
   }
 
-  private void adoptFloor(Survey survey) throws IOException {
-    Optional<Integer> voterPeerIndex = survey.findOwnPeerIndex();
+  private void adoptFloor(VoterPoll poll) throws IOException {
+    Optional<Integer> voterPeerIndex = poll.findOwnPeerIndex();
     int peerIndex = voterPeerIndex.orElse(state.getMember().getPeerIndex());
     boolean newObserver =
         observer && voterPeerIndex.isEmpty() && Files.notExists(directory.memberFile());
-    LogPosition floor = survey.getLogFloor();
+    LogPosition floor = poll.getLogFloor();
     logger.info(
         "Starting at term={} with a log floor of term={}, index={}",
-        survey.getFloorTerm(),
+        poll.getFloorTerm(),
         floor.getTerm(),
         floor.getIndex());
     updateIdentity(
@@ -161,7 +161,7 @@ public final class VoterRecovery {
         member -> {
           member
               .setPeerIndex(peerIndex)
-              .setTerm(Math.max(member.getTerm(), survey.getFloorTerm()))
+              .setTerm(Math.max(member.getTerm(), poll.getFloorTerm()))
               .setVotedFor(MemberRecords.toPeerId(ownAddress, peerIndex).toString());
           if (newObserver) {
             member.setRequestedRole(MemberRole.OBSERVER.name());
@@ -189,16 +189,16 @@ public final class VoterRecovery {
     state.setLogFloor(logFloor);
   }
 
-  private String describeWait(Survey survey) {
-    if (survey.getVoterAddresses().isEmpty()) {
+  private String describeWait(VoterPoll poll) {
+    if (poll.getVoterAddresses().isEmpty()) {
       return "No journal was found in %s or on peers=%s. For a new cluster, run 'yardmaster bootstrap --config FILE' once for each voter, and start them again."
           .formatted(directory.root(), configuredPeers);
     }
-    if (!survey.getSilentAddresses().isEmpty()) {
+    if (!poll.getUnresponsiveAddresses().isEmpty()) {
       return "The journal in %s cannot be proven current, so this coordinator waits for the voters %s. If they are lost for good, %s"
-          .formatted(directory.root(), survey.getSilentAddresses(), OVERRIDE_ADVICE);
+          .formatted(directory.root(), poll.getUnresponsiveAddresses(), OVERRIDE_ADVICE);
     }
     return "A majority of the voters %s have an empty, old or damaged journal. Restore their disks; otherwise %s"
-        .formatted(survey.getVoterAddresses(), OVERRIDE_ADVICE);
+        .formatted(poll.getVoterAddresses(), OVERRIDE_ADVICE);
   }
 }

@@ -122,7 +122,7 @@ public final class DurableState {
     return !log.getPeerSets(index).toVoterSet(0).equals(log.getPeerSets(0).toVoterSet(0));
   }
 
-  /** Returns the answer to a recovering member's survey. */
+  /** Returns the answer to a recovering member's poll. */
   public synchronized MemberState describeMember(long appliedIndex) {
     MemberState.Builder state = log.describeLog(appliedIndex).setTerm(member.getTerm());
     if (member.getDataLost() && isRecovering()) {

@@ -7,7 +7,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StagedReplicas;
@@ -151,7 +151,7 @@ final class ReplicaWriter {
         listedNodeIds.add(nodeId);
         evidence
             .addNodeIds(nodeId)
-            .addIncarnationHashes(StagedEvidence.hashIncarnation(incarnationId));
+            .addIncarnationHashes(StagedAcknowledgments.hashIncarnation(incarnationId));
       }
     }
     LongSet stagedReplicaIds = getStagedReplicaIds();

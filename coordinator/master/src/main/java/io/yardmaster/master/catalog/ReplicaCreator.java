@@ -1,7 +1,7 @@
 package io.yardmaster.master.catalog;
 
 import com.google.common.collect.Lists;
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
@@ -36,13 +36,13 @@ public final class ReplicaCreator {
 
   private final Term term;
   private final RepairScheduler repairs;
-  private final NodeOrders orders;
+  private final NodeCommands nodeCommands;
   private final LongSet partitionIdsInProgress = new LongOpenHashSet();
 
-  public ReplicaCreator(Term term, RepairScheduler repairs, NodeOrders orders) {
+  public ReplicaCreator(Term term, RepairScheduler repairs, NodeCommands nodeCommands) {
     this.term = term;
     this.repairs = repairs;
-    this.orders = orders;
+    this.nodeCommands = nodeCommands;
   }
 
   /** Idempotent: skips partitions that are created, purged or already in progress. */
@@ -56,21 +56,21 @@ public final class ReplicaCreator {
             .add(partition);
       }
     }
-    partitionsByTable.values().forEach(partitions -> new Round(partitions).sendOrders());
+    partitionsByTable.values().forEach(partitions -> new Round(partitions).sendCreateRequests());
   }
 
   /** One attempt to create partitions of one table. */
   private final class Round {
     private final List<Partition> partitions;
     private final LongSet createdReplicaIds = new LongOpenHashSet();
-    private int unansweredCount;
+    private int pendingCount;
     private boolean finished;
 
     Round(List<Partition> partitions) {
       this.partitions = partitions;
     }
 
-    void sendOrders() {
+    void sendCreateRequests() {
       Schema schema = term.getImage().getTableOf(partitions.getFirst()).toStorageSchema();
       Map<Long, List<ReplicaDefinition>> replicasByNode = new TreeMap<>();
       for (Partition partition : partitions) {
@@ -78,7 +78,7 @@ public final class ReplicaCreator {
           for (Replica replica : partition.layout().getTablet(bucket).replicas()) {
             replicasByNode
                 .computeIfAbsent(replica.nodeId(), _ -> new ArrayList<>())
-                .add(NodeOrders.defineReplica(partition, bucket, replica.id(), schema));
+                .add(NodeCommands.defineReplica(partition, bucket, replica.id(), schema));
           }
         }
       }
@@ -87,8 +87,8 @@ public final class ReplicaCreator {
       replicasByNode.forEach(
           (nodeId, replicas) -> {
             for (List<ReplicaDefinition> chunk : Lists.partition(replicas, replicasPerRequest)) {
-              unansweredCount++;
-              orders.createReplicas(nodeId, chunk, this::handleReply);
+              pendingCount++;
+              nodeCommands.createReplicas(nodeId, chunk, this::handleReply);
             }
           });
       term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
@@ -100,7 +100,7 @@ public final class ReplicaCreator {
           createdReplicaIds.add(result.getReplicaId());
         }
       }
-      if (--unansweredCount == 0 && !finished) {
+      if (--pendingCount == 0 && !finished) {
         finish();
       }
     }

@@ -28,7 +28,7 @@ record AdoptedNodeCheck(Term term, long nodeId) {
 
   /** Requires that the node has accepted this term's epoch. Exactly one of the callbacks runs. */
   void checkReplicas(Runnable onChecked, Consumer<String> onFailure) {
-    new NodeOrders(term)
+    new NodeCommands(term)
         .getReplicas(
             nodeId,
             GetReplicasRequest.newBuilder().setAll(true),

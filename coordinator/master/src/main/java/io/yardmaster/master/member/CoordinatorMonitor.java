@@ -55,7 +55,7 @@ public final class CoordinatorMonitor {
   }
 
   public void start() {
-    term.scheduleRepeatedly(CHECK_INTERVAL, this::closeIdBlocksOfSilentCoordinators);
+    term.scheduleRepeatedly(CHECK_INTERVAL, this::closeIdBlocksOfExpiredCoordinators);
     term.scheduleRepeatedly(CHECK_INTERVAL, this::handOverIfIsolated);
   }
 
@@ -86,7 +86,7 @@ public final class CoordinatorMonitor {
 
   private CompletableFuture<?> removeCoordinator(String address) {
     if (!address.equals(ownAddress)) {
-      return isSilentFor(LIVENESS_TIMEOUT, address)
+      return isHeartbeatExpired(LIVENESS_TIMEOUT, address)
           ? journal.removeMember(address)
           : new CoordinatorRemoval(
                   journal, term.getEnvironment().peerClient(), term.getEnvironment().loop())
@@ -122,14 +122,14 @@ public final class CoordinatorMonitor {
             .build();
   }
 
-  private boolean isSilentFor(Duration duration, String address) {
+  private boolean isHeartbeatExpired(Duration duration, String address) {
     Heartbeat heartbeat = heartbeats.get(address);
     return term.hasElapsed(duration, heartbeat == null ? startNanos : heartbeat.receivedNanos());
   }
 
-  private void closeIdBlocksOfSilentCoordinators() {
+  private void closeIdBlocksOfExpiredCoordinators() {
     for (IdBlock block : term.getImage().idBlocks().values()) {
-      if (isSilentFor(idBlockTimeout, block.getCoordinatorAddress())) {
+      if (isHeartbeatExpired(idBlockTimeout, block.getCoordinatorAddress())) {
         term.propose(JournalRecord.newBuilder().setCloseIdBlock(block), _ -> {});
       }
     }

@@ -85,7 +85,7 @@ public final class NodeMonitor {
   }
 
   /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
-  public boolean isLeaving(long nodeId) {
+  public boolean isDraining(long nodeId) {
     StorageNode node = term.getImage().nodes().get(nodeId);
     NodeHeartbeat heartbeat = heartbeats.get(nodeId);
     return node == null

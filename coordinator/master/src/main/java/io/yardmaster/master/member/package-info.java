@@ -1,4 +1,4 @@
-/** The liveness of storage nodes and coordinators, and the simple orders to nodes. */
+/** The liveness of storage nodes and coordinators, and the simple commands to nodes. */
 @NullMarked
 package io.yardmaster.master.member;
 

@@ -149,11 +149,11 @@ public final class ReplicaPlacer {
   }
 
   /** Chooses a node for one more replica of {@code tablet}, away from the replicas that stay. */
-  public Optional<StorageNode> chooseNode(Tablet tablet, LongPredicate isLeaving) {
+  public Optional<StorageNode> chooseNode(Tablet tablet, LongPredicate isDraining) {
     MetadataImage image = term.getImage();
-    List<StorageNode> staying =
+    List<StorageNode> retainedNodes =
         tablet.replicas().stream()
-            .filter(replica -> replica.isVoting() && !isLeaving.test(replica.nodeId()))
+            .filter(replica -> replica.isVoting() && !isDraining.test(replica.nodeId()))
             .map(replica -> image.getNode(replica.nodeId()))
             .toList();
     List<StorageNode> candidates =
@@ -164,7 +164,7 @@ public final class ReplicaPlacer {
             belowWatermark.isEmpty() ? candidates : belowWatermark,
             node -> getReplicaCount(node.getId()),
             random)
-        .chooseNode(staying, 1);
+        .chooseNode(retainedNodes, 1);
   }
 
   public int getReplicaCount(long nodeId) {

@@ -56,7 +56,7 @@ final class Rebalancer {
   /**
    * What the master knew when the round began.
    *
-   * @param liveNodes the nodes that are alive and staying
+   * @param liveNodes the nodes that are alive and not draining
    * @param destinations those of them that have room on their disks
    */
   record ClusterView(
@@ -71,8 +71,8 @@ final class Rebalancer {
   private final ClusterView cluster;
   private final WriteRates rates;
   private final RandomGenerator random;
-  private final NodeLoads writeLoads;
-  private final List<NodeLoads> allLoads;
+  private final NodeUtilization writeLoads;
+  private final List<NodeUtilization> utilizations;
   private final LongSet liveNodeIds = new LongOpenHashSet();
 
   /** Disk usage shows a move only after the drop, so each gives away one group per round. */
@@ -86,12 +86,12 @@ final class Rebalancer {
     random = new SplittableRandom(rates.nanoTime());
     MetadataImage image = cluster.image();
     List<StorageNode> destinations = cluster.destinations();
-    writeLoads = NodeLoads.ofWrites(image, destinations, rates, cluster.capacities());
-    allLoads =
+    writeLoads = NodeUtilization.ofWrites(image, destinations, rates, cluster.capacities());
+    utilizations =
         List.of(
             writeLoads,
-            NodeLoads.ofReplicaCounts(image, destinations),
-            NodeLoads.ofRowCounts(image, destinations));
+            NodeUtilization.ofReplicaCounts(image, destinations),
+            NodeUtilization.ofRowCounts(image, destinations));
     cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
     fullNodeIds.addAll(liveNodeIds);
     destinations.forEach(node -> fullNodeIds.remove(node.getId()));
@@ -199,19 +199,19 @@ final class Rebalancer {
                 * (group.getSharingPenalty(source, destination)
                     - group.getSharingPenalty(source, source))
             - (fullNodeIds.contains(source.getId()) ? FULL_DISK_COST : 0);
-    for (NodeLoads loads : allLoads) {
+    for (NodeUtilization utilization : utilizations) {
       costChange +=
-          loads.getCostChange(source, group.partition(), -replicaCount)
-              + loads.getCostChange(destination, group.partition(), replicaCount);
+          utilization.getCostChange(source, group.partition(), -replicaCount)
+              + utilization.getCostChange(destination, group.partition(), replicaCount);
     }
     return new Candidate(source, destination, costChange);
   }
 
   private void addMoves(TabletGroup group, StorageNode source, StorageNode destination) {
     fullNodeIds.remove(source.getId());
-    for (NodeLoads loads : allLoads) {
-      loads.addReplicas(source, group.partition(), -group.buckets().size());
-      loads.addReplicas(destination, group.partition(), group.buckets().size());
+    for (NodeUtilization utilization : utilizations) {
+      utilization.addReplicas(source, group.partition(), -group.buckets().size());
+      utilization.addReplicas(destination, group.partition(), group.buckets().size());
     }
     for (int bucket : group.buckets()) {
       moves.add(

@@ -1,8 +1,8 @@
 package io.yardmaster.master.repair;
 
 import com.google.common.collect.SetMultimap;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.member.NodeOrders;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.Term;
 
@@ -15,6 +15,6 @@ record RepairContext(
     Term term,
     NodeMonitor nodes,
     ReplicaPlacer placer,
-    NodeOrders orders,
+    NodeCommands nodeCommands,
     CloneLimiter cloneLimiter,
     SetMultimap<Long, Integer> divergedBuckets) {}

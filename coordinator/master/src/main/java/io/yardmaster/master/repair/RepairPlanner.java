@@ -1,6 +1,6 @@
 package io.yardmaster.master.repair;
 
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.FailureDomains;
 import io.yardmaster.master.repair.RepairStep.Add;
 import io.yardmaster.master.repair.RepairStep.Clone;
@@ -49,16 +49,16 @@ record RepairPlanner(
   interface NodeView {
     boolean isAlive(long nodeId);
 
-    /** Returns whether the node has refused an order of this repair. */
+    /** Returns whether the node has refused a command of this repair. */
     boolean hasRefused(long nodeId);
 
     /** Returns whether this tablet's replica should leave the node. */
-    boolean isLeaving(long nodeId);
+    boolean isDraining(long nodeId);
 
     /**
      * Returns whether the node's disk is above the watermark, and another could take the replica.
      */
-    boolean hasEmptierAlternative(long nodeId, Tablet tablet);
+    boolean hasNodeBelowWatermark(long nodeId, Tablet tablet);
 
     Optional<StorageNode> chooseNode(Tablet tablet);
   }
@@ -106,13 +106,13 @@ record RepairPlanner(
   boolean hasLostData() {
     return getObservedVisibleVersion() > Partition.INITIAL_VERSION
         && !hasSource()
-        && !observation.answers().isEmpty()
+        && !observation.responses().isEmpty()
         && tablet.replicas().stream()
             .map(Replica::nodeId)
             .allMatch(
                 nodeId ->
-                    observation.answers().containsKey(nodeId)
-                        || (!nodes.isAlive(nodeId) && nodes.isLeaving(nodeId)));
+                    observation.responses().containsKey(nodeId)
+                        || (!nodes.isAlive(nodeId) && nodes.isDraining(nodeId)));
   }
 
   private Optional<RepairStep> findStep(Function<Replica, Optional<RepairStep>> rule) {
@@ -122,7 +122,7 @@ record RepairPlanner(
         .findFirst();
   }
 
-  /** Skips the nodes that refuse orders, which must not keep the other replicas from repair. */
+  /** Skips the nodes that refuse commands, which must not keep the other replicas from repair. */
   private Optional<RepairStep> findOrder(Function<Replica, Optional<RepairStep>> rule) {
     return findStep(
         replica -> nodes.hasRefused(replica.nodeId()) ? Optional.empty() : rule.apply(replica));
@@ -149,7 +149,7 @@ record RepairPlanner(
             && isBehind(replica)
             && hasSource()
             && observation.getContiguousVersion(replica) == Partition.INITIAL_VERSION;
-    return awaitsFirstClone && nodes.hasEmptierAlternative(replica.nodeId(), tablet)
+    return awaitsFirstClone && nodes.hasNodeBelowWatermark(replica.nodeId(), tablet)
         ? Optional.of(new Remove(replica))
         : Optional.empty();
   }
@@ -161,13 +161,13 @@ record RepairPlanner(
     if (replica.isVoting() && partition.committedVersion() > Partition.INITIAL_VERSION) {
       return Optional.of(new Demote(replica));
     }
-    Optional<ReplicaInfo> occupant = observation.findOccupant(replica);
-    if (occupant.isEmpty()) {
+    Optional<ReplicaInfo> replicaOnNode = observation.findReplicaOnNode(replica);
+    if (replicaOnNode.isEmpty()) {
       return Optional.of(new Create(replica));
     }
     return Optional.of(
-        history.isReplicaRetired(occupant.get())
-            ? new DropRetired(replica.nodeId(), occupant.get())
+        history.isReplicaRetired(replicaOnNode.get())
+            ? new DropRetired(replica.nodeId(), replicaOnNode.get())
             : new Remove(replica));
   }
 
@@ -183,7 +183,7 @@ record RepairPlanner(
                 status ->
                     status.getState() == TransactionState.COMMITTED
                         || status.getState() == TransactionState.VISIBLE)
-            .map(NodeOrders::toVersions)
+            .map(NodeCommands::toVersions)
             // Later versions are in flight, and there is always one under continuous load.
             .filter(
                 order ->
@@ -224,9 +224,9 @@ record RepairPlanner(
   }
 
   private Optional<RepairStep> findFailingNode(Replica replica) {
-    boolean isSilent =
-        nodes.isAlive(replica.nodeId()) && !observation.answers().containsKey(replica.nodeId());
-    return isSilent || nodes.hasRefused(replica.nodeId())
+    boolean isUnresponsive =
+        nodes.isAlive(replica.nodeId()) && !observation.responses().containsKey(replica.nodeId());
+    return isUnresponsive || nodes.hasRefused(replica.nodeId())
         ? Optional.of(new RetryLater())
         : Optional.empty();
   }
@@ -247,12 +247,12 @@ record RepairPlanner(
     List<Replica> catchingUp = listReplicas(ReplicaState.CATCHING_UP);
     if (!catchingUp.isEmpty()) {
       return catchingUp.stream()
-          .filter(replica -> nodes.isLeaving(replica.nodeId()))
+          .filter(replica -> nodes.isDraining(replica.nodeId()))
           .findFirst()
           .map(Remove::new);
     }
     boolean needsReplica =
-        voters.stream().filter(voter -> !nodes.isLeaving(voter.nodeId())).count()
+        voters.stream().filter(voter -> !nodes.isDraining(voter.nodeId())).count()
             < replicationFactor;
     Optional<StorageNode> newNode = needsReplica ? nodes.chooseNode(tablet) : Optional.empty();
     // A quarantined replica goes once it is replaced, or when only its node can take the new one.
@@ -266,7 +266,7 @@ record RepairPlanner(
     MetadataImage image = history.image();
     List<StorageNode> voterNodes =
         tablet.getVoters().stream().map(voter -> image.getNode(voter.nodeId())).toList();
-    return Comparator.comparing((Replica voter) -> nodes.isLeaving(voter.nodeId()))
+    return Comparator.comparing((Replica voter) -> nodes.isDraining(voter.nodeId()))
         .thenComparing(voter -> !nodes.isAlive(voter.nodeId()))
         .thenComparingInt(
             voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes));

@@ -6,8 +6,8 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.member.NodeOrders;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
@@ -73,14 +73,15 @@ public final class RepairScheduler {
   private int runningMoveCount;
   private int underReplicatedCount;
 
-  public RepairScheduler(Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeOrders orders) {
+  public RepairScheduler(
+      Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeCommands nodeCommands) {
     this.term = term;
     context =
         new RepairContext(
             term,
             nodes,
             placer,
-            orders,
+            nodeCommands,
             new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
             HashMultimap.create());
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);

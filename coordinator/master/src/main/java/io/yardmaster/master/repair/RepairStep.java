@@ -10,7 +10,7 @@ sealed interface RepairStep {
   /** Nothing can be improved now. */
   record Finish() implements RepairStep {}
 
-  /** A live node has not answered, or has refused an order. */
+  /** A live node has not answered, or has refused a command. */
   record RetryLater() implements RepairStep {}
 
   /**

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -39,7 +39,7 @@ public final class ReportReconciler {
 
   private final Term term;
   private final RepairScheduler repairs;
-  private final NodeOrders orders;
+  private final NodeCommands nodeCommands;
   private final Timer comparisonTimer;
   private final Counter replicaCounter;
 
@@ -52,10 +52,10 @@ public final class ReportReconciler {
 
   private boolean isComparing;
 
-  public ReportReconciler(Term term, RepairScheduler repairs, NodeOrders orders) {
+  public ReportReconciler(Term term, RepairScheduler repairs, NodeCommands nodeCommands) {
     this.term = term;
     this.repairs = repairs;
-    this.orders = orders;
+    this.nodeCommands = nodeCommands;
     comparisonTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.report");
     replicaCounter =
         term.getEnvironment().meterRegistry().counter("yardmaster.master.reported.replicas");
@@ -74,7 +74,7 @@ public final class ReportReconciler {
 
   /** Fetches the replicas of a node that was cut off or paused, and so sends no report at once. */
   public void requestReport(long nodeId) {
-    orders.getReplicas(
+    nodeCommands.getReplicas(
         nodeId,
         GetReplicasRequest.newBuilder().setAll(true),
         reply -> {
@@ -128,7 +128,7 @@ public final class ReportReconciler {
     for (long partitionId : differences.uncompactablePartitionIds()) {
       Partition partition = term.getImage().partitions().get(partitionId);
       if (partition != null) {
-        orders.raiseCompactionLimit(nodeId, partition);
+        nodeCommands.raiseCompactionLimit(nodeId, partition);
       }
     }
   }
@@ -146,7 +146,7 @@ public final class ReportReconciler {
       }
     }
     if (!retiredReplicas.isEmpty()) {
-      orders.dropReplicas(nodeId, retiredReplicas, _ -> {});
+      nodeCommands.dropReplicas(nodeId, retiredReplicas, _ -> {});
     }
     String alertKey = "unknown tablets " + nodeId;
     if (unknownTabletIds.isEmpty()) {
@@ -173,7 +173,7 @@ public final class ReportReconciler {
       boolean isVisible = status.getState() == TransactionState.VISIBLE;
       // An imported transaction has no versions on record, so repair clones its rows instead.
       if (isVisible && status.getPartitionsCount() > 0) {
-        missedPublishes.add(NodeOrders.toVersions(status));
+        missedPublishes.add(NodeCommands.toVersions(status));
       } else if (isVisible
           || status.getState() == TransactionState.ABORTED
           || (status.getState() == TransactionState.UNKNOWN
@@ -182,10 +182,10 @@ public final class ReportReconciler {
       }
     }
     if (!missedPublishes.isEmpty()) {
-      orders.publishVersions(nodeId, missedPublishes, _ -> {});
+      nodeCommands.publishVersions(nodeId, missedPublishes, _ -> {});
     }
     if (!abortedTxnIds.isEmpty()) {
-      orders.abortTransactions(nodeId, abortedTxnIds);
+      nodeCommands.abortTransactions(nodeId, abortedTxnIds);
     }
   }
 
@@ -197,7 +197,7 @@ public final class ReportReconciler {
       return;
     }
     MetadataImage image = term.getImage();
-    orders.getReplicas(
+    nodeCommands.getReplicas(
         nodeId,
         GetReplicasRequest.newBuilder().addAllTabletIds(suspects.keySet()),
         reply -> {

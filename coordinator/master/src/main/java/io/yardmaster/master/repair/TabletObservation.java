@@ -10,21 +10,22 @@ import java.util.Optional;
  * What the nodes of one tablet answered to {@code GetReplicas}.
  *
  * @param image the image before the calls were sent
- * @param answers by node id, for the nodes that answered: the node's replica of the tablet, if any
+ * @param responses by node id, for the nodes that answered: the node's replica of the tablet, if
+ *     any
  */
-record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> answers) {
+record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> responses) {
   /** Returns the state of {@code replica}, if its node answered and holds it. */
   Optional<ReplicaInfo> findInfo(Replica replica) {
-    return findOccupant(replica).filter(info -> info.getReplicaId() == replica.id());
+    return findReplicaOnNode(replica).filter(info -> info.getReplicaId() == replica.id());
   }
 
   /** Returns whichever replica of the tablet is on the node of {@code replica}. */
-  Optional<ReplicaInfo> findOccupant(Replica replica) {
-    return answers.getOrDefault(replica.nodeId(), Optional.empty());
+  Optional<ReplicaInfo> findReplicaOnNode(Replica replica) {
+    return responses.getOrDefault(replica.nodeId(), Optional.empty());
   }
 
   boolean isMissing(Replica replica) {
-    return answers.containsKey(replica.nodeId()) && findInfo(replica).isEmpty();
+    return responses.containsKey(replica.nodeId()) && findInfo(replica).isEmpty();
   }
 
   /** Returns 0 for a replica that is unobserved, missing or corrupt. */

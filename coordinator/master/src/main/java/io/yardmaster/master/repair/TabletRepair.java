@@ -1,7 +1,7 @@
 package io.yardmaster.master.repair;
 
 import com.google.common.collect.Comparators;
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.RepairStep.Add;
 import io.yardmaster.master.repair.RepairStep.Clone;
@@ -117,28 +117,28 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
     Tablet tablet = partition.layout().getTablet(key.bucket());
     TabletObservation observation = new TabletObservation(term.getImage(), new HashMap<>());
-    Set<Long> unansweredNodeIds =
+    Set<Long> pendingNodeIds =
         tablet.replicas().stream()
             .map(Replica::nodeId)
             .filter(this::isAlive)
             .collect(Collectors.toCollection(TreeSet::new));
-    if (unansweredNodeIds.isEmpty()) {
+    if (pendingNodeIds.isEmpty()) {
       planStep(tablet, observation);
     }
-    for (long nodeId : unansweredNodeIds) {
+    for (long nodeId : pendingNodeIds) {
       context
-          .orders()
+          .nodeCommands()
           .getReplicas(
               nodeId,
               GetReplicasRequest.newBuilder().addTabletIds(tablet.id()),
               reply -> {
                 if (isFromRegisteredProcess(observation.image(), nodeId, reply)) {
                   observation
-                      .answers()
+                      .responses()
                       .put(nodeId, reply.getGetReplicas().getReplicasList().stream().findFirst());
                 }
-                unansweredNodeIds.remove(nodeId);
-                if (unansweredNodeIds.isEmpty()) {
+                pendingNodeIds.remove(nodeId);
+                if (pendingNodeIds.isEmpty()) {
                   planStep(tablet, observation);
                 }
               });
@@ -156,16 +156,16 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
-  public boolean isLeaving(long nodeId) {
-    return context.nodes().isLeaving(nodeId) || (move != null && move.sourceNodeId() == nodeId);
+  public boolean isDraining(long nodeId) {
+    return context.nodes().isDraining(nodeId) || (move != null && move.sourceNodeId() == nodeId);
   }
 
   @Override
-  public boolean hasEmptierAlternative(long nodeId, Tablet tablet) {
+  public boolean hasNodeBelowWatermark(long nodeId, Tablet tablet) {
     ReplicaPlacer placer = context.placer();
     return placer.isAboveWatermark(nodeId)
         && placer
-            .chooseNode(tablet, this::isLeaving)
+            .chooseNode(tablet, this::isDraining)
             .filter(node -> !placer.isAboveWatermark(node.getId()))
             .isPresent();
   }
@@ -173,10 +173,10 @@ final class TabletRepair implements RepairPlanner.NodeView {
   @Override
   public Optional<StorageNode> chooseNode(Tablet tablet) {
     return move == null
-        ? context.placer().chooseNode(tablet, this::isLeaving)
+        ? context.placer().chooseNode(tablet, this::isDraining)
         : Optional.of(move.destination())
             .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
-            .filter(node -> !hasEmptierAlternative(node.getId(), tablet));
+            .filter(node -> !hasNodeBelowWatermark(node.getId(), tablet));
   }
 
   private static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
@@ -206,12 +206,12 @@ final class TabletRepair implements RepairPlanner.NodeView {
 
   private void executeStep(
       RepairStep step, Partition partition, Tablet tablet, TabletObservation observation) {
-    NodeOrders orders = context.orders();
+    NodeCommands nodeCommands = context.nodeCommands();
     ReplicaChange.Builder change =
         ReplicaChange.newBuilder()
             .setPartitionId(partition.id())
             .setBucket(key.bucket())
-            .setEvidenceIndex(observation.image().journalIndex());
+            .setObservedJournalIndex(observation.image().journalIndex());
     tablet
         .replicas()
         .forEach(
@@ -222,16 +222,17 @@ final class TabletRepair implements RepairPlanner.NodeView {
       case Finish _, ReportDivergence _ -> callback.accept(Result.FINISHED);
       case RetryLater _ -> callback.accept(Result.RETRY_LATER);
       case DropRetired(long nodeId, ReplicaInfo retired) ->
-          orders.dropReplicas(nodeId, List.of(retired), reply -> continueAfterReply(nodeId, reply));
+          nodeCommands.dropReplicas(
+              nodeId, List.of(retired), reply -> continueAfterReply(nodeId, reply));
       case Create(Replica replica) -> {
         Schema schema = term.getImage().getTableOf(partition).toStorageSchema();
-        orders.createReplicas(
+        nodeCommands.createReplicas(
             replica.nodeId(),
-            List.of(NodeOrders.defineReplica(partition, key.bucket(), replica.id(), schema)),
+            List.of(NodeCommands.defineReplica(partition, key.bucket(), replica.id(), schema)),
             reply -> continueAfterReply(replica.nodeId(), reply));
       }
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
-          orders.publishVersions(
+          nodeCommands.publishVersions(
               replica.nodeId(), transactions, reply -> continueAfterReply(replica.nodeId(), reply));
       case Clone clone -> cloneReplica(clone, partition, tablet, observation);
       case Add(long nodeId) -> {
@@ -269,7 +270,10 @@ final class TabletRepair implements RepairPlanner.NodeView {
             info ->
                 term.schedule(
                     DROP_DELAY,
-                    () -> context.orders().dropReplicas(removed.nodeId(), List.of(info), _ -> {})));
+                    () ->
+                        context
+                            .nodeCommands()
+                            .dropReplicas(removed.nodeId(), List.of(info), _ -> {})));
   }
 
   private void cloneReplica(
@@ -303,11 +307,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
             () ->
                 term.callNode(
                     term.newRequest(destinationNodeId).setCloneReplica(order),
-                    timeout.plus(NodeOrders.TIMEOUT),
+                    timeout.plus(NodeCommands.TIMEOUT),
                     reply -> {
                       cloneDestinationId = 0;
                       context.cloneLimiter().release(sourceNodeId, destinationNodeId);
-                      context.orders().raiseCompactionLimit(destinationNodeId, partition);
+                      context.nodeCommands().raiseCompactionLimit(destinationNodeId, partition);
                       continueAfterReply(destinationNodeId, reply);
                     }));
   }

@@ -43,7 +43,7 @@ public final class Term {
   private final long raftTerm;
   private final Runnable restartHandler;
   private final JournalWriter journalWriter;
-  private final OrderGate orderGate;
+  private final PendingCommandQueue pendingCommands;
   private final Map<String, Alert> alerts = new TreeMap<>();
   private boolean closed;
 
@@ -53,7 +53,7 @@ public final class Term {
     this.raftTerm = raftTerm;
     this.restartHandler = restartHandler;
     journalWriter = new JournalWriter(environment, raftTerm, this::execute);
-    orderGate = new OrderGate(journalWriter.getImage().nodes().size());
+    pendingCommands = new PendingCommandQueue(journalWriter.getImage().nodes().size());
   }
 
   public static boolean isAccepted(Outcome outcome) {
@@ -128,17 +128,17 @@ public final class Term {
           Lane.HEARTBEAT,
           message,
           timeout,
-          callback.andThen(_ -> orderGate.releaseOrders(node.getId())));
+          callback.andThen(_ -> pendingCommands.releaseOrders(node.getId())));
     } else {
-      orderGate.sendOrHold(
+      pendingCommands.sendOrHold(
           node.getId(), () -> sendRequest(node, Lane.ORDER, message, timeout, callback));
     }
   }
 
-  /** Runs {@code sendHeartbeat} after {@code delay}, or as soon as an order waits for it. */
+  /** Runs {@code sendHeartbeat} after {@code delay}, or as soon as a command waits for it. */
   public void scheduleFirstHeartbeat(long nodeId, Duration delay, Runnable sendHeartbeat) {
-    orderGate.deferHeartbeat(nodeId, sendHeartbeat);
-    schedule(delay, () -> orderGate.sendDeferredHeartbeat(nodeId));
+    pendingCommands.deferHeartbeat(nodeId, sendHeartbeat);
+    schedule(delay, () -> pendingCommands.sendDeferredHeartbeat(nodeId));
   }
 
   private void sendRequest(

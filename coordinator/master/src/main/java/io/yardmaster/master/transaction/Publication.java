@@ -1,6 +1,6 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
@@ -30,7 +30,7 @@ final class Publication {
 
   final TransactionStatus transaction;
   final TransactionVersions order;
-  final long evidenceIndex;
+  final long observedJournalIndex;
   final long startNanos;
 
   /** The nodes to which the order is queued or in flight. */
@@ -48,8 +48,8 @@ final class Publication {
   Publication(TransactionStatus transaction, Term term) {
     this.transaction = transaction;
     this.term = term;
-    order = NodeOrders.toVersions(transaction);
-    evidenceIndex = term.getImage().journalIndex();
+    order = NodeCommands.toVersions(transaction);
+    observedJournalIndex = term.getImage().journalIndex();
     startNanos = term.nanoTime();
   }
 

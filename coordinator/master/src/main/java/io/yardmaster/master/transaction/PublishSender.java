@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import com.google.common.collect.Lists;
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.Reply;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Sends publish orders, batched per node without a timer: an order leaves at once unless the node
- * already has several in flight, and then joins the next request.
+ * Sends publish commands, batched per node without a timer: a command leaves at once unless the
+ * node already has several in flight, and then joins the next request.
  */
 final class PublishSender {
   private static final int MAX_REQUESTS_IN_FLIGHT = 2;
@@ -35,19 +35,19 @@ final class PublishSender {
   }
 
   private final Term term;
-  private final NodeOrders orders;
+  private final NodeCommands nodeCommands;
   private final ReplyHandler replyHandler;
   private final Long2ObjectMap<Outbox> outboxes = new Long2ObjectOpenHashMap<>();
   private final Queue<Outbox> unflushedOutboxes = new ArrayDeque<>();
 
-  PublishSender(Term term, NodeOrders orders, ReplyHandler replyHandler) {
+  PublishSender(Term term, NodeCommands nodeCommands, ReplyHandler replyHandler) {
     this.term = term;
-    this.orders = orders;
+    this.nodeCommands = nodeCommands;
     this.replyHandler = replyHandler;
   }
 
   /** Queues the publication's order for a node, unless it is already queued or in flight. */
-  void sendOrder(long nodeId, Publication publication) {
+  void sendPublishRequest(long nodeId, Publication publication) {
     if (!publication.pendingNodeIds.add(nodeId)) {
       return;
     }
@@ -77,7 +77,7 @@ final class PublishSender {
       batch.add(outbox.queue.remove());
     }
     outbox.requestsInFlight++;
-    orders.publishVersions(
+    nodeCommands.publishVersions(
         outbox.nodeId,
         Lists.transform(batch, publication -> publication.order),
         reply -> {

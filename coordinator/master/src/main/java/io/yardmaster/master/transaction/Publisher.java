@@ -3,8 +3,8 @@ package io.yardmaster.master.transaction;
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.master.compaction.CompactionMonitor;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
-import io.yardmaster.master.member.NodeOrders;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publication.Phase;
@@ -53,7 +53,7 @@ public final class Publisher {
   private final Term term;
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
-  private final NodeOrders orders;
+  private final NodeCommands nodeCommands;
   private final CompactionMonitor compaction;
   private final PublishSender sender;
   private final VisibilityWaiters waiters;
@@ -67,16 +67,16 @@ public final class Publisher {
       Term term,
       NodeMonitor nodes,
       RepairScheduler repairs,
-      NodeOrders orders,
+      NodeCommands nodeCommands,
       CompactionMonitor compaction) {
     this.term = term;
     this.nodes = nodes;
     this.repairs = repairs;
-    this.orders = orders;
+    this.nodeCommands = nodeCommands;
     this.compaction = compaction;
     waiters = new VisibilityWaiters(term);
     publishTimer = term.getEnvironment().meterRegistry().timer("yardmaster.master.publish");
-    sender = new PublishSender(term, orders, this::handleReply);
+    sender = new PublishSender(term, nodeCommands, this::handleReply);
   }
 
   /** Starts to publish a committed transaction, unless that is already under way. */
@@ -116,7 +116,7 @@ public final class Publisher {
           (partition, _, slot) -> {
             long nodeId = partition.layout().getNodeId(slot);
             if (nodes.isAlive(nodeId)) {
-              sender.sendOrder(nodeId, publication);
+              sender.sendPublishRequest(nodeId, publication);
             }
           });
     }
@@ -164,7 +164,7 @@ public final class Publisher {
         Visible.Builder record =
             Visible.newBuilder()
                 .setTxnId(publication.transaction.getTxnId())
-                .setEvidenceIndex(publication.evidenceIndex);
+                .setObservedJournalIndex(publication.observedJournalIndex);
         term.propose(
             JournalRecord.newBuilder().setVisible(record),
             outcome -> finishPublication(publication, outcome));
@@ -208,7 +208,7 @@ public final class Publisher {
       }
       compaction.countPublishedRowsets(partition.layout().getSlotCount());
       for (int slot = 0; slot < partition.layout().getSlotCount(); slot++) {
-        orders.raiseCompactionLimit(partition.layout().getNodeId(slot), partition);
+        nodeCommands.raiseCompactionLimit(partition.layout().getNodeId(slot), partition);
       }
     }
   }

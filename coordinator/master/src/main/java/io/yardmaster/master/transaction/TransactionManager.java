@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.master.member.NodeOrders;
+import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.proto.Abort;
@@ -31,7 +31,7 @@ public final class TransactionManager {
   private final Term term;
   private final Publisher publisher;
   private final RepairScheduler repairs;
-  private final NodeOrders orders;
+  private final NodeCommands nodeCommands;
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
 
@@ -39,11 +39,11 @@ public final class TransactionManager {
   private record CommitHold(List<Runnable> heldCommits, EventLoop.Cancellable timer) {}
 
   public TransactionManager(
-      Term term, Publisher publisher, RepairScheduler repairs, NodeOrders orders) {
+      Term term, Publisher publisher, RepairScheduler repairs, NodeCommands nodeCommands) {
     this.term = term;
     this.publisher = publisher;
     this.repairs = repairs;
-    this.orders = orders;
+    this.nodeCommands = nodeCommands;
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
@@ -172,7 +172,7 @@ public final class TransactionManager {
     new Publication(status, term)
         .forEachUnconfirmedReplica(
             (partition, _, slot) -> nodeIds.add(partition.layout().getNodeId(slot)));
-    nodeIds.forEach(nodeId -> orders.abortTransactions(nodeId, List.of(status.getTxnId())));
+    nodeIds.forEach(nodeId -> nodeCommands.abortTransactions(nodeId, List.of(status.getTxnId())));
   }
 
   /** Idempotent. Reads the image, because a later record of the same entry may have applied. */

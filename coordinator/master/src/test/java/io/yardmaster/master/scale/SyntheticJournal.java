@@ -7,7 +7,7 @@ import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -124,10 +124,13 @@ public final class SyntheticJournal {
             node ->
                 staged
                     .addNodeIds(node.getId())
-                    .addIncarnationHashes(StagedEvidence.hashIncarnation(node.getIncarnationId())));
+                    .addIncarnationHashes(
+                        StagedAcknowledgments.hashIncarnation(node.getIncarnationId())));
     applyRecord(JournalRecord.newBuilder().setCommit(commit));
     Visible.Builder visible =
-        Visible.newBuilder().setTxnId(commit.getTxnId()).setEvidenceIndex(image.journalIndex());
+        Visible.newBuilder()
+            .setTxnId(commit.getTxnId())
+            .setObservedJournalIndex(image.journalIndex());
     applyRecord(JournalRecord.newBuilder().setVisible(visible));
   }
 

@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Accounts;
@@ -9,11 +9,11 @@ import io.yardmaster.metadata.proto.Command;
 import java.util.List;
 
 /** Changes users and roles by compare-and-set. */
-record AccountReplay(Draft draft) {
+record AccountReplay(MetadataDelta delta) {
   void changeAccount(Command.ChangeAccount command) {
     Account account = command.hasAccount() ? command.getAccount() : command.getExpectedAccount();
     String name = account.getName();
-    Accounts accounts = draft.accounts;
+    Accounts accounts = delta.accounts;
     Account stored = (account.getRole() ? accounts.roles() : accounts.users()).get(name);
     if (command.hasExpectedAccount()) {
       require(
@@ -32,21 +32,21 @@ record AccountReplay(Draft draft) {
             "Unknown role '%s'",
             roleName);
       }
-      draft.accounts = accounts.withAccount(account);
+      delta.accounts = accounts.withAccount(account);
     } else if (account.getRole()) {
       dropRole(name);
     } else {
-      draft.accounts = new Accounts(accounts.users().minus(name), accounts.roles());
+      delta.accounts = new Accounts(accounts.users().minus(name), accounts.roles());
     }
   }
 
   private void dropRole(String roleName) {
-    draft.accounts = new Accounts(draft.accounts.users(), draft.accounts.roles().minus(roleName));
-    for (Account user : draft.accounts.users().values()) {
+    delta.accounts = new Accounts(delta.accounts.users(), delta.accounts.roles().minus(roleName));
+    for (Account user : delta.accounts.users().values()) {
       List<String> roleNames =
           user.getRoleNamesList().stream().filter(name -> !name.equals(roleName)).toList();
-      draft.accounts =
-          draft.accounts.withAccount(
+      delta.accounts =
+          delta.accounts.withAccount(
               user.toBuilder().clearRoleNames().addAllRoleNames(roleNames).build());
     }
   }

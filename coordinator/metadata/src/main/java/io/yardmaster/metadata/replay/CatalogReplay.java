@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
@@ -12,33 +12,33 @@ import io.yardmaster.metadata.proto.RecycledObject;
 import java.util.List;
 
 /** Creates, alters and renames databases, tables and views. */
-record CatalogReplay(Draft draft) {
+record CatalogReplay(MetadataDelta delta) {
   long createDatabase(Command.CreateDatabase command) {
-    Database database = new Database(draft.allocateIds(1), command.getName());
-    draft.catalog = draft.catalog.linkDatabase(database);
+    Database database = new Database(delta.allocateIds(1), command.getName());
+    delta.catalog = delta.catalog.linkDatabase(database);
     return database.id();
   }
 
   void renameDatabase(Command.RenameDatabase command) {
-    Database database = draft.catalog.getDatabase(command.getName());
-    draft.catalog =
-        draft
+    Database database = delta.catalog.getDatabase(command.getName());
+    delta.catalog =
+        delta
             .catalog
             .unlinkDatabase(database)
             .linkDatabase(database.withName(command.getNewName()));
   }
 
   long createTable(Command.CreateTable command, List<Placement> placements) {
-    long databaseId = draft.catalog.getDatabase(command.getDatabase()).id();
+    long databaseId = delta.catalog.getDatabase(command.getDatabase()).id();
     Table table =
         new Table(
-            draft.allocateIds(1),
+            delta.allocateIds(1),
             databaseId,
             command.getName(),
             command.getDefinition(),
             PartitionIndex.EMPTY);
-    draft.catalog = draft.catalog.linkTable(table);
-    PartitionReplay partitions = new PartitionReplay(draft);
+    delta.catalog = delta.catalog.linkTable(table);
+    PartitionReplay partitions = new PartitionReplay(delta);
     Command.AddPartitions.Builder addition =
         Command.AddPartitions.newBuilder().setTableId(table.id());
     partitions.addPartitions(
@@ -54,7 +54,7 @@ record CatalogReplay(Draft draft) {
   }
 
   void alterTable(Command.AlterTable command) {
-    Table table = draft.catalog.getTable(command.getTableId());
+    Table table = delta.catalog.getTable(command.getTableId());
     require(
         table.definition().equals(command.getExpectedDefinition()),
         ErrorCode.CONFLICT,
@@ -65,20 +65,20 @@ record CatalogReplay(Draft draft) {
         ErrorCode.NOT_SUPPORTED,
         "Changing replication_num of table '%s' is not supported",
         table.name());
-    draft.catalog = draft.catalog.withTable(table.withDefinition(command.getDefinition()));
+    delta.catalog = delta.catalog.withTable(table.withDefinition(command.getDefinition()));
   }
 
   void renameTable(Command.RenameTable command) {
-    Table table = draft.catalog.getTable(command.getTableId());
-    draft.catalog =
-        draft.catalog.unlinkTable(table).linkTable(table.withName(command.getNewName()));
+    Table table = delta.catalog.getTable(command.getTableId());
+    delta.catalog =
+        delta.catalog.unlinkTable(table).linkTable(table.withName(command.getNewName()));
   }
 
   void swapTables(Command.SwapTables command) {
-    Table table = draft.catalog.getTable(command.getTableId());
-    Table otherTable = draft.catalog.getTable(command.getOtherTableId());
-    draft.catalog =
-        draft
+    Table table = delta.catalog.getTable(command.getTableId());
+    Table otherTable = delta.catalog.getTable(command.getOtherTableId());
+    delta.catalog =
+        delta
             .catalog
             .unlinkTable(table)
             .unlinkTable(otherTable)
@@ -89,29 +89,29 @@ record CatalogReplay(Draft draft) {
           ErrorCode.INVALID_ARGUMENT,
           "Cannot replace table '%s' with itself",
           table.name());
-      new RecycleReplay(draft)
+      new RecycleReplay(delta)
           .discardObject(RecycledObject.Kind.TABLE, table.id(), /* force= */ false);
     } else {
-      draft.catalog = draft.catalog.linkTable(table.withName(otherTable.name()));
+      delta.catalog = delta.catalog.linkTable(table.withName(otherTable.name()));
     }
   }
 
   void createView(Command.CreateView command) {
-    Database database = draft.catalog.getDatabase(command.getDatabase());
+    Database database = delta.catalog.getDatabase(command.getDatabase());
     if (command.getReplace()) {
       database = database.withoutView(command.getView().getName());
     }
-    draft.catalog = draft.catalog.withDatabase(database.withView(command.getView()));
+    delta.catalog = delta.catalog.withDatabase(database.withView(command.getView()));
   }
 
   void dropView(Command.DropView command) {
-    Database database = draft.catalog.getDatabase(command.getDatabase());
+    Database database = delta.catalog.getDatabase(command.getDatabase());
     require(
         database.views().containsKey(command.getName()),
         ErrorCode.TABLE_NOT_FOUND,
         "View '%s.%s' doesn't exist",
         database.name(),
         command.getName());
-    draft.catalog = draft.catalog.withDatabase(database.withoutView(command.getName()));
+    delta.catalog = delta.catalog.withDatabase(database.withoutView(command.getName()));
   }
 }

@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
@@ -19,9 +19,9 @@ import java.util.HexFormat;
  * history store, where nothing refers to them; the last step then installs the whole image at once.
  * So no client sees a part of the catalog, and an interrupted import can be repeated.
  */
-record ImportReplay(Draft draft) {
+record ImportReplay(MetadataDelta delta) {
   void applyStep(ImportStep step) {
-    ByteString digest = draft.cluster.getManifestDigest();
+    ByteString digest = delta.cluster.getManifestDigest();
     require(
         digest.isEmpty() || digest.equals(step.getManifestDigest()),
         ErrorCode.CONFLICT,
@@ -32,11 +32,11 @@ record ImportReplay(Draft draft) {
     bindJournal(step);
     switch (step.getKindCase()) {
       case LABELS ->
-          draft.writeHistory(
+          delta.writeHistory(
               history ->
-                  history.putImportedLabels(step.getLabels().getLabelsList(), draft.timeMillis));
+                  history.putImportedLabels(step.getLabels().getLabelsList(), delta.timeMillis));
       case IMAGE_CHUNK ->
-          draft.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
+          delta.writeHistory(history -> history.putImageChunk(step.getImageChunk()));
       case FINISH -> finishImport(step.getFinish());
       case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(step, "import step");
     }
@@ -51,11 +51,11 @@ record ImportReplay(Draft draft) {
   }
 
   private boolean isImporting() {
-    return draft.cluster.getImportingClusterId() != 0;
+    return delta.cluster.getImportingClusterId() != 0;
   }
 
   private void bindJournal(ImportStep step) {
-    ClusterState cluster = draft.cluster;
+    ClusterState cluster = delta.cluster;
     require(
         cluster.getNextId() == cluster.getFirstId(),
         ErrorCode.CONFLICT,
@@ -67,7 +67,7 @@ record ImportReplay(Draft draft) {
         "Cannot import cluster_id=%d: the journal holds labels of cluster_id=%d",
         step.getClusterId(),
         cluster.getImportingClusterId());
-    draft.cluster =
+    delta.cluster =
         cluster.toBuilder()
             .setManifestDigest(step.getManifestDigest())
             .setImportingClusterId(step.getClusterId())
@@ -77,24 +77,24 @@ record ImportReplay(Draft draft) {
   private void finishImport(ImportStep.Finish finish) {
     ByteString imageFile =
         ByteString.copyFrom(finish.getChunkHashesList().stream().map(this::getChunk).toList());
-    MetadataImage image = ImageDecoder.parseImage(draft.toImage(), imageFile);
+    MetadataImage image = ImageDecoder.parseImage(delta.toImage(), imageFile);
     // The epoch stays below the fence until the master has begun its term again.
-    draft.cluster =
+    delta.cluster =
         image.cluster().toBuilder()
-            .setEpoch(draft.cluster.getEpoch())
-            .setMasterAddress(draft.cluster.getMasterAddress())
-            .setManifestDigest(draft.cluster.getManifestDigest())
-            .setFeatureLevel(draft.cluster.getFeatureLevel())
+            .setEpoch(delta.cluster.getEpoch())
+            .setMasterAddress(delta.cluster.getMasterAddress())
+            .setManifestDigest(delta.cluster.getManifestDigest())
+            .setFeatureLevel(delta.cluster.getFeatureLevel())
             .clearImportingClusterId()
             .build();
-    draft.nodes = image.nodes();
-    draft.catalog = image.catalog();
-    draft.accounts = image.accounts();
-    draft.partitions = image.partitions();
-    draft.transactions = image.unfinishedTransactions();
+    delta.nodes = image.nodes();
+    delta.catalog = image.catalog();
+    delta.accounts = image.accounts();
+    delta.partitions = image.partitions();
+    delta.transactions = image.unfinishedTransactions();
     // The open blocks lie among the txn_ids of the previous coordinator.
-    draft.idBlocks = MetadataImage.EMPTY.idBlocks();
-    draft.writeHistory(
+    delta.idBlocks = MetadataImage.EMPTY.idBlocks();
+    delta.writeHistory(
         history ->
             image.unfinishedTransactions().values().stream()
                 .map(UnfinishedTransaction::getStatus)
@@ -103,7 +103,7 @@ record ImportReplay(Draft draft) {
   }
 
   private ByteString getChunk(ByteString hash) {
-    return draft
+    return delta
         .history
         .findImageChunk(hash)
         .orElseThrow(

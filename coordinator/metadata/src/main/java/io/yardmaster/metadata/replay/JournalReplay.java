@@ -42,7 +42,7 @@ public final class JournalReplay {
     FeatureLevel.checkFormatVersion(entry.getFormatVersion());
     VersionedStore versionedStore = new VersionedStore(store, image.journalIndex());
     MetadataImage currentImage =
-        new Draft(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
+        new MetadataDelta(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
     List<Outcome> outcomes = new ArrayList<>(entry.getRecordsCount());
     for (JournalRecord record : entry.getRecordsList()) {
       History history = new History(versionedStore, currentImage);
@@ -51,9 +51,9 @@ public final class JournalReplay {
           requestId.isEmpty() ? null : history.findCommandOutcome(requestId).orElse(null);
       if (outcome == null) {
         try {
-          Draft draft = new Draft(history, index, entry.getTimeMillis());
-          outcome = applyRecord(draft, term, record);
-          currentImage = draft.accept();
+          MetadataDelta delta = new MetadataDelta(history, index, entry.getTimeMillis());
+          outcome = applyRecord(delta, term, record);
+          currentImage = delta.accept();
         } catch (UncheckedIOException e) {
           throw e;
         } catch (RuntimeException e) {
@@ -73,7 +73,8 @@ public final class JournalReplay {
   public static boolean isAcceptable(History history, ReplicaChange change) {
     try {
       new ReplicaReplay(
-              new Draft(history, history.image().journalIndex(), /* timeMillis= */ 0), change)
+              new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0),
+              change)
           .applyChange();
       return true;
     } catch (YardmasterException e) {
@@ -88,7 +89,9 @@ public final class JournalReplay {
   public static void checkReplayable(History history, JournalRecord record, long timeMillis) {
     try {
       applyRecord(
-          new Draft(history, history.image().journalIndex(), timeMillis), /* term= */ 0, record);
+          new MetadataDelta(history, history.image().journalIndex(), timeMillis),
+          /* term= */ 0,
+          record);
     } catch (RuntimeException e) {
       YardmasterException exception = YardmasterException.from(e);
       if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
@@ -99,41 +102,41 @@ public final class JournalReplay {
     }
   }
 
-  private static Outcome applyRecord(Draft draft, long term, JournalRecord record) {
+  private static Outcome applyRecord(MetadataDelta delta, long term, JournalRecord record) {
     Outcome outcome = Outcome.getDefaultInstance();
     switch (record.getKindCase()) {
-      case COMMIT -> outcome = new TransactionReplay(draft).commit(record.getCommit());
-      case VISIBLE -> new TransactionReplay(draft).markVisible(record.getVisible());
+      case COMMIT -> outcome = new TransactionReplay(delta).commit(record.getCommit());
+      case VISIBLE -> new TransactionReplay(delta).markVisible(record.getVisible());
       case COMMIT_PRECOMMITTED ->
-          outcome = new TransactionReplay(draft).commitPrecommitted(record.getCommitPrecommitted());
-      case ABORT -> outcome = new TransactionReplay(draft).abort(record.getAbort());
-      case CLOSE_ID_BLOCK -> new ClusterReplay(draft).closeIdBlock(record.getCloseIdBlock());
-      case BEGIN_EPOCH -> new ClusterReplay(draft).beginEpoch(term, record.getBeginEpoch());
-      case REGISTER_NODE -> new NodeReplay(draft).registerNode(record.getRegisterNode());
-      case REPLICAS_CREATED -> new PartitionReplay(draft).markCreated(record.getReplicasCreated());
-      case REPLICA_CHANGE -> new ReplicaReplay(draft, record.getReplicaChange()).applyChange();
-      case PURGE -> new RecycleReplay(draft).purgeExpired(record.getPurge());
-      case IMPORT_STEP -> new ImportReplay(draft).applyStep(record.getImportStep());
-      case NODE_CHECKED -> new NodeReplay(draft).markChecked(record.getNodeChecked());
+          outcome = new TransactionReplay(delta).commitPrecommitted(record.getCommitPrecommitted());
+      case ABORT -> outcome = new TransactionReplay(delta).abort(record.getAbort());
+      case CLOSE_ID_BLOCK -> new ClusterReplay(delta).closeIdBlock(record.getCloseIdBlock());
+      case BEGIN_EPOCH -> new ClusterReplay(delta).beginEpoch(term, record.getBeginEpoch());
+      case REGISTER_NODE -> new NodeReplay(delta).registerNode(record.getRegisterNode());
+      case REPLICAS_CREATED -> new PartitionReplay(delta).markCreated(record.getReplicasCreated());
+      case REPLICA_CHANGE -> new ReplicaReplay(delta, record.getReplicaChange()).applyChange();
+      case PURGE -> new RecycleReplay(delta).purgeExpired(record.getPurge());
+      case IMPORT_STEP -> new ImportReplay(delta).applyStep(record.getImportStep());
+      case NODE_CHECKED -> new NodeReplay(delta).markChecked(record.getNodeChecked());
       case RAISE_FEATURE_LEVEL ->
-          new ClusterReplay(draft).raiseFeatureLevel(record.getRaiseFeatureLevel());
-      case COMMAND -> outcome = applyCommand(draft, record.getCommand());
+          new ClusterReplay(delta).raiseFeatureLevel(record.getRaiseFeatureLevel());
+      case COMMAND -> outcome = applyCommand(delta, record.getCommand());
       case KIND_NOT_SET -> throw createUnknownKindError(record, "journal record");
     }
     return outcome;
   }
 
-  private static Outcome applyCommand(Draft draft, CommandRecord record) {
+  private static Outcome applyCommand(MetadataDelta delta, CommandRecord record) {
     if (record.hasRefusal()) {
       return record.getRefusal();
     }
-    long firstNewId = draft.cluster.getNextId();
+    long firstNewId = delta.cluster.getNextId();
     Command command = record.getCommand();
-    new ImportReplay(draft).checkCommand(command);
-    CatalogReplay catalog = new CatalogReplay(draft);
-    PartitionReplay partitions = new PartitionReplay(draft);
-    RecycleReplay recycleBin = new RecycleReplay(draft);
-    NodeReplay nodes = new NodeReplay(draft);
+    new ImportReplay(delta).checkCommand(command);
+    CatalogReplay catalog = new CatalogReplay(delta);
+    PartitionReplay partitions = new PartitionReplay(delta);
+    RecycleReplay recycleBin = new RecycleReplay(delta);
+    NodeReplay nodes = new NodeReplay(delta);
     long objectId = 0;
     switch (command.getKindCase()) {
       case CREATE_DATABASE -> objectId = catalog.createDatabase(command.getCreateDatabase());
@@ -153,17 +156,17 @@ public final class JournalReplay {
       case DROP_PARTITIONS -> recycleBin.dropPartitions(command.getDropPartitions());
       case TRUNCATE -> recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
       case RECOVER -> recycleBin.recover(command.getRecover());
-      case CHANGE_ACCOUNT -> new AccountReplay(draft).changeAccount(command.getChangeAccount());
+      case CHANGE_ACCOUNT -> new AccountReplay(delta).changeAccount(command.getChangeAccount());
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case OPEN_ID_BLOCK ->
-          objectId = new ClusterReplay(draft).openIdBlock(command.getOpenIdBlock());
+          objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
       case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");
     }
     return Outcome.newBuilder()
         .setObjectId(objectId)
-        .addAllPartitionIds(draft.partitions.tailMap(firstNewId).keySet())
+        .addAllPartitionIds(delta.partitions.tailMap(firstNewId).keySet())
         .build();
   }
 

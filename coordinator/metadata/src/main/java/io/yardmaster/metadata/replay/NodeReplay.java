@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import com.google.common.net.HostAndPort;
 import io.yardmaster.common.ErrorCode;
@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Adds, registers (S3) and drops storage nodes. */
-record NodeReplay(Draft draft) {
+record NodeReplay(MetadataDelta delta) {
   void addNodes(Command.AddNodes command) {
     for (String address : command.getAddressesList()) {
       require(
@@ -32,9 +32,9 @@ record NodeReplay(Draft draft) {
           ErrorCode.OBJECT_EXISTS,
           "Backend '%s' already exists",
           address);
-      draft.putNode(
+      delta.putNode(
           StorageNode.newBuilder()
-              .setId(draft.allocateIds(1))
+              .setId(delta.allocateIds(1))
               .setAddress(address)
               .setRack(command.getRack())
               .build());
@@ -42,11 +42,11 @@ record NodeReplay(Draft draft) {
   }
 
   void registerNode(RegisterNode record) {
-    StorageNode node = draft.toImage().getNode(record.getNodeId());
+    StorageNode node = delta.toImage().getNode(record.getNodeId());
     if (node.getIncarnationId().equals(record.getIncarnationId())) {
       return;
     }
-    for (StorageNode other : draft.nodes.values()) {
+    for (StorageNode other : delta.nodes.values()) {
       require(
           other.getId() == node.getId() || !other.getStoreId().equals(record.getStoreId()),
           ErrorCode.OBJECT_EXISTS,
@@ -61,17 +61,17 @@ record NodeReplay(Draft draft) {
           node.getId(),
           replica -> replica.isVoting() ? replica.withState(ReplicaState.CATCHING_UP) : replica);
     }
-    draft.putNode(
+    delta.putNode(
         node.toBuilder()
             .setStoreId(record.getStoreId())
             .setIncarnationId(record.getIncarnationId())
-            .setRegistrationIndex(draft.journalIndex)
+            .setRegistrationIndex(delta.journalIndex)
             .build());
-    draft.cluster = draft.cluster.toBuilder().setLastRegistrationIndex(draft.journalIndex).build();
+    delta.cluster = delta.cluster.toBuilder().setLastRegistrationIndex(delta.journalIndex).build();
   }
 
   void markChecked(NodeChecked record) {
-    StorageNode node = draft.toImage().getNode(record.getNodeId());
+    StorageNode node = delta.toImage().getNode(record.getNodeId());
     Set<Long> divergedIds = Set.copyOf(record.getDivergedReplicaIdsList());
     if (!divergedIds.isEmpty()) {
       changeReplicasOn(
@@ -81,16 +81,16 @@ record NodeReplay(Draft draft) {
                   ? replica.withState(ReplicaState.QUARANTINED)
                   : replica);
     }
-    draft.putNode(node.toBuilder().clearUncheckedVersions().build());
+    delta.putNode(node.toBuilder().clearUncheckedVersions().build());
   }
 
   void decommissionNodes(Command.DecommissionNodes command) {
     for (String address : command.getAddressesList()) {
-      draft.putNode(getNode(address).toBuilder().setDecommissioning(!command.getCancel()).build());
+      delta.putNode(getNode(address).toBuilder().setDecommissioning(!command.getCancel()).build());
     }
     long remainingCount =
-        draft.nodes.values().stream().filter(node -> !node.getDecommissioning()).count();
-    for (Table table : draft.catalog.tables().values()) {
+        delta.nodes.values().stream().filter(node -> !node.getDecommissioning()).count();
+    for (Table table : delta.catalog.tables().values()) {
       require(
           command.getCancel() || table.definition().getReplicationFactor() <= remainingCount,
           ErrorCode.INVALID_ARGUMENT,
@@ -106,24 +106,24 @@ record NodeReplay(Draft draft) {
     for (String address : command.getAddressesList()) {
       long nodeId = getNode(address).getId();
       require(
-          draft.partitions.values().stream()
+          delta.partitions.values().stream()
               .noneMatch(partition -> partition.layout().hasReplicaOn(nodeId)),
           ErrorCode.INVALID_ARGUMENT,
           "Backend '%s' holds replicas that may be the last copy of their data. Use ALTER SYSTEM DECOMMISSION BACKEND, which also works on a dead backend",
           address);
-      draft.nodes = draft.nodes.minus(nodeId);
+      delta.nodes = delta.nodes.minus(nodeId);
     }
   }
 
   private void changeReplicasOn(long nodeId, UnaryOperator<Replica> change) {
-    for (Partition partition : draft.partitions.values()) {
+    for (Partition partition : delta.partitions.values()) {
       if (partition.layout().hasReplicaOn(nodeId)) {
-        draft.putPartition(
+        delta.putPartition(
             partition.withLayout(
                 partition
                     .layout()
                     .mapTablets(
-                        draft.journalIndex, tablet -> changeReplicaOn(tablet, nodeId, change))));
+                        delta.journalIndex, tablet -> changeReplicaOn(tablet, nodeId, change))));
       }
     }
   }
@@ -137,7 +137,7 @@ record NodeReplay(Draft draft) {
   }
 
   private Optional<StorageNode> findNode(String address) {
-    return draft.nodes.values().stream()
+    return delta.nodes.values().stream()
         .filter(node -> node.getAddress().equals(address))
         .findFirst();
   }

@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
@@ -24,10 +24,10 @@ import java.util.List;
 import java.util.Optional;
 
 /** Creates and renames partitions. To link a partition gives it its name and keys in its table. */
-record PartitionReplay(Draft draft) {
+record PartitionReplay(MetadataDelta delta) {
   void addPartitions(Command.AddPartitions command, List<Placement> placements) {
     for (int index = 0; index < command.getPartitionsCount(); index++) {
-      Table table = draft.catalog.getTable(command.getTableId());
+      Table table = delta.catalog.getTable(command.getTableId());
       PartitionDefinition definition = resolveBounds(table, command.getPartitions(index));
       if (!command.getSkipExisting() || table.partitions().findConflicting(definition).isEmpty()) {
         createPartition(table.id(), definition, placements.get(index));
@@ -43,9 +43,9 @@ record PartitionReplay(Draft draft) {
 
   void markCreated(ReplicasCreated record) {
     for (long partitionId : record.getPartitionIdsList()) {
-      Partition partition = draft.partitions.get(partitionId);
+      Partition partition = delta.partitions.get(partitionId);
       if (partition != null) {
-        draft.putPartition(partition.withReplicasCreated());
+        delta.putPartition(partition.withReplicasCreated());
       }
     }
   }
@@ -53,15 +53,15 @@ record PartitionReplay(Draft draft) {
   void createPartition(long tableId, PartitionDefinition definition, Placement placement) {
     List<List<Long>> nodeIdsByBucket =
         Lists.partition(placement.getNodeIdsList(), placement.getReplicationFactor());
-    long partitionId = draft.allocateIds(1);
-    long tabletId = draft.allocateIds(nodeIdsByBucket.size());
-    long replicaId = draft.allocateIds(placement.getNodeIdsCount());
+    long partitionId = delta.allocateIds(1);
+    long tabletId = delta.allocateIds(nodeIdsByBucket.size());
+    long replicaId = delta.allocateIds(placement.getNodeIdsCount());
     List<Tablet> tablets = new ArrayList<>();
     for (List<Long> nodeIds : nodeIdsByBucket) {
       List<Replica> replicas = new ArrayList<>();
       for (long nodeId : nodeIds) {
         require(
-            draft.nodes.containsKey(nodeId),
+            delta.nodes.containsKey(nodeId),
             ErrorCode.CONFLICT,
             "The backend with nodeId=%d was dropped concurrently",
             nodeId);
@@ -74,7 +74,7 @@ record PartitionReplay(Draft draft) {
             partitionId,
             tableId,
             definition.toBuilder().setBucketCount(tablets.size()).build(),
-            new TabletLayout(draft.journalIndex, placement.getReplicationFactor(), tablets),
+            new TabletLayout(delta.journalIndex, placement.getReplicationFactor(), tablets),
             /* created= */ false,
             Partition.INITIAL_VERSION,
             Partition.INITIAL_VERSION,
@@ -83,11 +83,11 @@ record PartitionReplay(Draft draft) {
   }
 
   Partition getPartition(long tableId, String name) {
-    return draft.getPartition(draft.catalog.getTable(tableId).getPartition(name).id());
+    return delta.getPartition(delta.catalog.getTable(tableId).getPartition(name).id());
   }
 
   void linkPartition(Partition partition, String name) {
-    Table table = draft.catalog.getTable(partition.tableId());
+    Table table = delta.catalog.getTable(partition.tableId());
     PartitionDefinition definition = partition.definition().toBuilder().setName(name).build();
     Optional<String> conflict =
         table
@@ -103,17 +103,17 @@ record PartitionReplay(Draft draft) {
           ErrorCode.PARTITION_EXISTS,
           "Partition '%s' of table '%s' %s".formatted(name, table.name(), conflict.get()));
     }
-    draft.putPartition(partition.withDefinition(definition));
-    draft.catalog =
-        draft.catalog.withTable(
+    delta.putPartition(partition.withDefinition(definition));
+    delta.catalog =
+        delta.catalog.withTable(
             table.withPartitions(
                 table.partitions().plus(new PartitionIndex.Entry(partition.id(), definition))));
   }
 
   void unlinkPartition(Partition partition) {
-    Table table = draft.catalog.getTable(partition.tableId());
-    draft.catalog =
-        draft.catalog.withTable(
+    Table table = delta.catalog.getTable(partition.tableId());
+    delta.catalog =
+        delta.catalog.withTable(
             table.withPartitions(
                 table
                     .partitions()

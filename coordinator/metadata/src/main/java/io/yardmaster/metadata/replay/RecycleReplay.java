@@ -1,6 +1,6 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.common.ErrorCode;
@@ -26,32 +26,32 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Drops objects into the recycle bin, recovers them, and purges them (S10). */
-record RecycleReplay(Draft draft) {
+record RecycleReplay(MetadataDelta delta) {
   void dropDatabase(Command.DropDatabase command) {
-    Database database = draft.catalog.getDatabase(command.getName());
-    draft.catalog = draft.catalog.unlinkDatabase(database);
+    Database database = delta.catalog.getDatabase(command.getName());
+    delta.catalog = delta.catalog.unlinkDatabase(database);
     discardObject(RecycledObject.Kind.DATABASE, database.id(), command.getForce());
   }
 
   void dropTable(Command.DropTable command) {
-    draft.catalog = draft.catalog.unlinkTable(draft.catalog.getTable(command.getTableId()));
+    delta.catalog = delta.catalog.unlinkTable(delta.catalog.getTable(command.getTableId()));
     discardObject(RecycledObject.Kind.TABLE, command.getTableId(), command.getForce());
   }
 
   void dropPartitions(Command.DropPartitions command) {
-    Table table = draft.catalog.getTable(command.getTableId());
+    Table table = delta.catalog.getTable(command.getTableId());
     require(
         table.definition().getPartitioning().getKind() != Partitioning.Kind.NONE,
         ErrorCode.INVALID_ARGUMENT,
         "Table '%s' is not partitioned",
         table.name());
     for (String name : command.getNamesList()) {
-      dropPartition(new PartitionReplay(draft).getPartition(table.id(), name), command.getForce());
+      dropPartition(new PartitionReplay(delta).getPartition(table.id(), name), command.getForce());
     }
   }
 
   void truncate(Command.Truncate command, List<Placement> placements) {
-    Table table = draft.catalog.getTable(command.getTableId());
+    Table table = delta.catalog.getTable(command.getTableId());
     List<PartitionIndex.Entry> entries = table.selectPartitions(command.getPartitionNamesList());
     require(
         entries.stream()
@@ -69,15 +69,15 @@ record RecycleReplay(Draft draft) {
       requireNoPrecommit(table, entries);
     }
     for (int index = 0; index < entries.size(); index++) {
-      Partition partition = draft.getPartition(entries.get(index).id());
+      Partition partition = delta.getPartition(entries.get(index).id());
       dropPartition(partition, command.getForce());
-      new PartitionReplay(draft)
+      new PartitionReplay(delta)
           .createPartition(table.id(), partition.definition(), placements.get(index));
     }
   }
 
   void recover(Command.Recover command) {
-    Catalog catalog = draft.catalog;
+    Catalog catalog = delta.catalog;
     long id =
         catalog.recycleBin().values().stream()
             .filter(object -> isSelected(object, command))
@@ -89,18 +89,18 @@ record RecycleReplay(Draft draft) {
                         "The recycle bin has no %s named '%s'"
                             .formatted(command.getKind(), command.getName())))
             .getId();
-    draft.catalog = catalog.removeFromRecycleBin(id);
+    delta.catalog = catalog.removeFromRecycleBin(id);
     String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
     switch (command.getKind()) {
-      case DATABASE -> draft.catalog = draft.catalog.linkDatabase(getDatabase(id).withName(name));
-      case TABLE -> draft.catalog = draft.catalog.linkTable(getTable(id).withName(name));
-      case PARTITION, UNRECOGNIZED -> recoverPartition(draft.getPartition(id), name);
+      case DATABASE -> delta.catalog = delta.catalog.linkDatabase(getDatabase(id).withName(name));
+      case TABLE -> delta.catalog = delta.catalog.linkTable(getTable(id).withName(name));
+      case PARTITION, UNRECOGNIZED -> recoverPartition(delta.getPartition(id), name);
     }
   }
 
   /** Does nothing if the object was recovered after the master saw it expire. */
   void purgeExpired(RecycledObject object) {
-    if (object.equals(draft.catalog.recycleBin().get(object.getId()))) {
+    if (object.equals(delta.catalog.recycleBin().get(object.getId()))) {
       purgeObject(object.getKind(), object.getId());
     }
   }
@@ -115,17 +115,17 @@ record RecycleReplay(Draft draft) {
         RecycledObject.newBuilder()
             .setKind(kind)
             .setId(id)
-            .setDropTimeMillis(draft.timeMillis)
-            .setDropIndex(draft.journalIndex)
+            .setDropTimeMillis(delta.timeMillis)
+            .setDropIndex(delta.journalIndex)
             .build();
-    draft.catalog = draft.catalog.addToRecycleBin(object);
+    delta.catalog = delta.catalog.addToRecycleBin(object);
   }
 
   /** Its commit can no longer be refused (S4), and would acknowledge rows that no query sees. */
   private void requireNoPrecommit(Table table, List<PartitionIndex.Entry> entries) {
     Set<Long> partitionIds =
         entries.stream().map(PartitionIndex.Entry::id).collect(Collectors.toSet());
-    for (UnfinishedTransaction transaction : draft.transactions.values()) {
+    for (UnfinishedTransaction transaction : delta.transactions.values()) {
       TransactionStatus status = transaction.getStatus();
       require(
           status.getState() != TransactionState.PRECOMMITTED
@@ -140,26 +140,26 @@ record RecycleReplay(Draft draft) {
   }
 
   private void dropPartition(Partition partition, boolean force) {
-    new PartitionReplay(draft).unlinkPartition(partition);
+    new PartitionReplay(delta).unlinkPartition(partition);
     discardObject(RecycledObject.Kind.PARTITION, partition.id(), force);
   }
 
   private void recoverPartition(Partition partition, String name) {
-    draft
+    delta
         .catalog
         .getTable(partition.tableId())
         .partitions()
         .findByName(name)
-        .map(entry -> draft.getPartition(entry.id()))
+        .map(entry -> delta.getPartition(entry.id()))
         .filter(replacement -> !hasLoads(replacement))
         .ifPresent(replacement -> dropPartition(replacement, /* force= */ false));
-    new PartitionReplay(draft).linkPartition(partition, name);
+    new PartitionReplay(delta).linkPartition(partition, name);
   }
 
   /** A pre-committed load has no version yet, but its commit can no longer be refused (S4). */
   private boolean hasLoads(Partition partition) {
     return partition.committedVersion() > Partition.INITIAL_VERSION
-        || draft.transactions.values().stream()
+        || delta.transactions.values().stream()
             .flatMap(transaction -> transaction.getStatus().getPartitionsList().stream())
             .anyMatch(write -> write.getPartitionId() == partition.id());
   }
@@ -175,7 +175,7 @@ record RecycleReplay(Draft draft) {
       case TABLE ->
           getTable(id).databaseId() == command.getParentId() && getTable(id).name().equals(name);
       case PARTITION, UNRECOGNIZED -> {
-        Partition partition = draft.getPartition(id);
+        Partition partition = delta.getPartition(id);
         yield partition.tableId() == command.getParentId()
             && partition.definition().getName().equals(name);
       }
@@ -185,43 +185,43 @@ record RecycleReplay(Draft draft) {
   private void purgeObject(RecycledObject.Kind kind, long id) {
     switch (kind) {
       case DATABASE ->
-          draft.catalog.tables().values().stream()
+          delta.catalog.tables().values().stream()
               .filter(table -> table.databaseId() == id)
               .forEach(table -> purgeObject(RecycledObject.Kind.TABLE, table.id()));
       case TABLE ->
           listPartitionIds(getTable(id))
               .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
       case PARTITION, UNRECOGNIZED -> {
-        TabletLayout layout = draft.getPartition(id).layout();
-        draft.partitions = draft.partitions.minus(id);
-        draft.writeHistory(
+        TabletLayout layout = delta.getPartition(id).layout();
+        delta.partitions = delta.partitions.minus(id);
+        delta.writeHistory(
             history ->
                 IntStream.range(0, layout.getSlotCount())
                     .mapToLong(layout::getReplicaId)
                     .forEach(history::putRetiredReplica));
       }
     }
-    draft.catalog = draft.catalog.withoutObject(id);
+    delta.catalog = delta.catalog.withoutObject(id);
   }
 
   /** Lists the table's partitions, including the recycled ones. */
   private List<Long> listPartitionIds(Table table) {
     Stream<Long> recycledIds =
-        draft.catalog.recycleBin().keySet().stream()
+        delta.catalog.recycleBin().keySet().stream()
             .filter(
                 id ->
-                    draft.partitions.containsKey(id)
-                        && draft.getPartition(id).tableId() == table.id());
+                    delta.partitions.containsKey(id)
+                        && delta.getPartition(id).tableId() == table.id());
     return Stream.concat(
             table.partitions().getEntries().stream().map(PartitionIndex.Entry::id), recycledIds)
         .toList();
   }
 
   private Database getDatabase(long id) {
-    return requireNonNull(draft.catalog.databases().get(id));
+    return requireNonNull(delta.catalog.databases().get(id));
   }
 
   private Table getTable(long id) {
-    return requireNonNull(draft.catalog.tables().get(id));
+    return requireNonNull(delta.catalog.tables().get(id));
   }
 }

@@ -1,12 +1,12 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -18,15 +18,15 @@ import java.util.stream.IntStream;
 
 /** Decides one change to a tablet's replicas (S9). */
 final class ReplicaReplay {
-  private final Draft draft;
+  private final MetadataDelta delta;
   private final ReplicaChange change;
   private final Partition partition;
   private final Tablet tablet;
 
-  ReplicaReplay(Draft draft, ReplicaChange change) {
-    this.draft = draft;
+  ReplicaReplay(MetadataDelta delta, ReplicaChange change) {
+    this.delta = delta;
     this.change = change;
-    partition = draft.getPartition(change.getPartitionId());
+    partition = delta.getPartition(change.getPartitionId());
     tablet = partition.layout().getTablet(change.getBucket());
   }
 
@@ -44,12 +44,12 @@ final class ReplicaReplay {
           case REMOVE_REPLICA_ID -> removeReplica(tablet, getReplica(change.getRemoveReplicaId()));
           case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(change, "journal record");
         };
-    draft.putPartition(partition.withLayout(replaceTablet(changedTablet)));
+    delta.putPartition(partition.withLayout(replaceTablet(changedTablet)));
   }
 
   private Tablet addReplica(long nodeId) {
     require(
-        draft.nodes.containsKey(nodeId) && !tablet.hasReplicaOn(nodeId),
+        delta.nodes.containsKey(nodeId) && !tablet.hasReplicaOn(nodeId),
         ErrorCode.CONFLICT,
         "nodeId=%d is unknown or already holds tabletId=%d",
         nodeId,
@@ -60,7 +60,7 @@ final class ReplicaReplay {
         ErrorCode.CONFLICT,
         "tabletId=%d already has a replica that is catching up",
         tablet.id());
-    return tablet.withReplica(new Replica(draft.allocateIds(1), nodeId, ReplicaState.CATCHING_UP));
+    return tablet.withReplica(new Replica(delta.allocateIds(1), nodeId, ReplicaState.CATCHING_UP));
   }
 
   private Tablet promoteReplica(Replica replica) {
@@ -96,21 +96,22 @@ final class ReplicaReplay {
         completeCount,
         tablet.id(),
         requiredCount);
-    draft.writeHistory(history -> history.putRetiredReplica(replica.id()));
+    delta.writeHistory(history -> history.putRetiredReplica(replica.id()));
     return remainingTablet;
   }
 
   /** Returns whether a replica holds every visible version and every unfinished transaction. */
   private boolean isComplete(TabletLayout layout, int slot) {
     long version = getObservedVersion(layout.getReplicaId(slot), layout.getNodeId(slot));
-    for (UnfinishedTransaction transaction : draft.transactions.values()) {
+    for (UnfinishedTransaction transaction : delta.transactions.values()) {
       for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
         boolean isPublished =
             transaction.getStatus().getState() == TransactionState.COMMITTED
                 && version >= write.getVersion();
         if (write.getPartitionId() == partition.id()
             && !isPublished
-            && !new StagedEvidence(transaction.getStaged(), draft.nodes).isStaged(layout, slot)) {
+            && !new StagedAcknowledgments(transaction.getStaged(), delta.nodes)
+                .isStaged(layout, slot)) {
           return false;
         }
       }
@@ -120,7 +121,8 @@ final class ReplicaReplay {
 
   /** Returns 0 if the replica was not observed, or if its node has restarted since (S3). */
   private long getObservedVersion(long replicaId, long nodeId) {
-    return draft.toImage().getNode(nodeId).getRegistrationIndex() <= change.getEvidenceIndex()
+    return delta.toImage().getNode(nodeId).getRegistrationIndex()
+            <= change.getObservedJournalIndex()
         ? change.getContiguousVersionsOrDefault(replicaId, 0)
         : 0;
   }
@@ -138,6 +140,6 @@ final class ReplicaReplay {
   private TabletLayout replaceTablet(Tablet changedTablet) {
     return partition
         .layout()
-        .mapTablets(draft.journalIndex, other -> other.id() == tablet.id() ? changedTablet : other);
+        .mapTablets(delta.journalIndex, other -> other.id() == tablet.id() ? changedTablet : other);
   }
 }

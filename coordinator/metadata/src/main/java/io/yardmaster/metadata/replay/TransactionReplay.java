@@ -1,12 +1,12 @@
 package io.yardmaster.metadata.replay;
 
-import static io.yardmaster.metadata.replay.Draft.require;
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Abort;
@@ -29,11 +29,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides commits (S4), aborts (S5) and visibility (S6). */
-record TransactionReplay(Draft draft) {
+record TransactionReplay(MetadataDelta delta) {
   private record Refusal(AbortCause cause, String reason) {}
 
   Outcome commit(Commit commit) {
-    TransactionStatus previous = draft.history.getTransaction(commit.getTxnId());
+    TransactionStatus previous = delta.history.getTransaction(commit.getTxnId());
     if (previous.getState() != TransactionState.UNKNOWN) {
       // A retry after a lost reply needs the labels too.
       return toOutcome(
@@ -43,7 +43,7 @@ record TransactionReplay(Draft draft) {
               : List.of());
     }
     long databaseId =
-        draft.catalog.findTable(commit.getTableId()).map(Table::databaseId).orElse(0L);
+        delta.catalog.findTable(commit.getTableId()).map(Table::databaseId).orElse(0L);
     TransactionStatus status =
         previous.toBuilder()
             .setDatabaseId(databaseId)
@@ -60,29 +60,29 @@ record TransactionReplay(Draft draft) {
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
             : markCommitted(status, commit.getStaged());
-    draft.writeHistory(
+    delta.writeHistory(
         history -> commit.getLabelsList().forEach(label -> history.putLabel(label, accepted)));
     return toOutcome(accepted, List.of());
   }
 
   Outcome commitPrecommitted(CommitPrecommitted record) {
-    TransactionStatus status = draft.history.getTransaction(record.getTxnId());
+    TransactionStatus status = delta.history.getTransaction(record.getTxnId());
     if (status.getState() == TransactionState.PRECOMMITTED) {
       status =
           markCommitted(
-              status, requireNonNull(draft.transactions.get(record.getTxnId())).getStaged());
+              status, requireNonNull(delta.transactions.get(record.getTxnId())).getStaged());
     }
     return toOutcome(status, List.of());
   }
 
   Outcome abort(Abort abort) {
-    TransactionStatus status = draft.history.getTransaction(abort.getTxnId());
+    TransactionStatus status = delta.history.getTransaction(abort.getTxnId());
     // An operator may abort a transaction that the coordinator before an adoption left staged.
-    boolean precedesJournal = abort.getTxnId() < draft.cluster.getFirstTxnId();
+    boolean precedesJournal = abort.getTxnId() < delta.cluster.getFirstTxnId();
     boolean isUndecided =
         status.getState() == TransactionState.PRECOMMITTED
             || (status.getState() == TransactionState.UNKNOWN
-                && (precedesJournal || draft.toImage().isIdBlockOpen(abort.getTxnId())));
+                && (precedesJournal || delta.toImage().isIdBlockOpen(abort.getTxnId())));
     if (isUndecided) {
       status = markAborted(status, new Refusal(AbortCause.REQUESTED, abort.getReason()));
     }
@@ -92,19 +92,19 @@ record TransactionReplay(Draft draft) {
   void markVisible(Visible record) {
     long txnId = record.getTxnId();
     UnfinishedTransaction transaction =
-        draft.transactions.getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance());
+        delta.transactions.getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance());
     require(
         transaction.getStatus().getState() == TransactionState.COMMITTED,
         ErrorCode.INVALID_TRANSACTION_STATE,
         "txnId=%d does not await visibility",
         txnId);
     require(
-        draft.cluster.getLastRegistrationIndex() <= record.getEvidenceIndex(),
+        delta.cluster.getLastRegistrationIndex() <= record.getObservedJournalIndex(),
         ErrorCode.CONFLICT,
         "A node registered after the evidence for txnId=%d",
         txnId);
     for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
-      Partition partition = draft.partitions.get(write.getPartitionId());
+      Partition partition = delta.partitions.get(write.getPartitionId());
       if (partition != null) {
         require(
             partition.visibleVersion() + 1 == write.getVersion(),
@@ -114,20 +114,20 @@ record TransactionReplay(Draft draft) {
             write.getVersion(),
             partition.visibleVersion());
         require(
-            partition.layout().getJournalIndex() <= record.getEvidenceIndex(),
+            partition.layout().getJournalIndex() <= record.getObservedJournalIndex(),
             ErrorCode.CONFLICT,
             "The replicas of partitionId=%d changed after the evidence for txnId=%d",
             partition.id(),
             txnId);
-        draft.putPartition(partition.withNextVersionVisible(write.getRowCount()));
+        delta.putPartition(partition.withNextVersionVisible(write.getRowCount()));
       }
     }
-    draft.transactions = draft.transactions.minus(txnId);
+    delta.transactions = delta.transactions.minus(txnId);
   }
 
   private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
     return commit.getLabelsList().stream()
-        .flatMap(label -> draft.history.findLabel(databaseId, label.getLabel()).stream())
+        .flatMap(label -> delta.history.findLabel(databaseId, label.getLabel()).stream())
         .filter(label -> label.getState() != TransactionState.ABORTED)
         .toList();
   }
@@ -140,11 +140,11 @@ record TransactionReplay(Draft draft) {
         || hasDuplicates(commit.getPartitionsList(), PartitionWrite::getPartitionId)) {
       return refuse(AbortCause.REQUESTED, "the commit lists a label or a partition twice");
     }
-    if (!draft.toImage().isIdBlockOpen(commit.getTxnId())) {
+    if (!delta.toImage().isIdBlockOpen(commit.getTxnId())) {
       return refuse(
           AbortCause.ID_BLOCK_CLOSED, "the id block of txnId=%d is closed", commit.getTxnId());
     }
-    if (draft.catalog.findTable(commit.getTableId()).isEmpty()) {
+    if (delta.catalog.findTable(commit.getTableId()).isEmpty()) {
       return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
     }
     return findReadConflict(commit).or(() -> findUnwritablePartition(commit));
@@ -165,7 +165,8 @@ record TransactionReplay(Draft draft) {
   }
 
   private Optional<Refusal> findUnwritablePartition(Commit commit) {
-    StagedEvidence evidence = new StagedEvidence(commit.getStaged(), draft.nodes);
+    StagedAcknowledgments acknowledgments =
+        new StagedAcknowledgments(commit.getStaged(), delta.nodes);
     for (PartitionWrite write : commit.getPartitionsList()) {
       Partition partition = findLivePartition(write.getPartitionId());
       if (partition == null || partition.tableId() != commit.getTableId()) {
@@ -177,7 +178,7 @@ record TransactionReplay(Draft draft) {
       TabletLayout layout = partition.layout();
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
         if (!partition.created()
-            || !layout.hasMajority(bucket, slot -> evidence.isStaged(layout, slot))) {
+            || !layout.hasMajority(bucket, slot -> acknowledgments.isStaged(layout, slot))) {
           return refuse(
               AbortCause.NO_REPLICA_MAJORITY,
               "fewer than %d voting replicas of tabletId=%d have staged the rows",
@@ -190,9 +191,9 @@ record TransactionReplay(Draft draft) {
   }
 
   private @Nullable Partition findLivePartition(long partitionId) {
-    return draft.catalog.recycleBin().containsKey(partitionId)
+    return delta.catalog.recycleBin().containsKey(partitionId)
         ? null
-        : draft.partitions.get(partitionId);
+        : delta.partitions.get(partitionId);
   }
 
   private TransactionStatus markPrecommitted(TransactionStatus previous, Commit commit) {
@@ -209,17 +210,17 @@ record TransactionReplay(Draft draft) {
     TransactionStatus.Builder builder =
         changeState(previous, TransactionState.COMMITTED).clearPartitions();
     for (PartitionWrite write : previous.getPartitionsList()) {
-      Partition partition = draft.partitions.get(write.getPartitionId());
+      Partition partition = delta.partitions.get(write.getPartitionId());
       // A partition can be purged between the two phases.
       if (partition != null) {
         Partition committed = partition.withNextVersionCommitted();
-        draft.putPartition(committed);
+        delta.putPartition(committed);
         builder.addPartitions(write.toBuilder().setVersion(committed.committedVersion()));
       }
     }
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
-    draft.writeHistory(history -> history.putDecision(status));
+    delta.writeHistory(history -> history.putDecision(status));
     return status;
   }
 
@@ -229,21 +230,21 @@ record TransactionReplay(Draft draft) {
             .setAbortCause(refusal.cause())
             .setAbortReason(refusal.reason())
             .build();
-    draft.transactions = draft.transactions.minus(status.getTxnId());
-    draft.writeHistory(history -> history.putDecision(status));
+    delta.transactions = delta.transactions.minus(status.getTxnId());
+    delta.writeHistory(history -> history.putDecision(status));
     return status;
   }
 
   private TransactionStatus.Builder changeState(TransactionStatus status, TransactionState state) {
     return status.toBuilder()
         .setState(state)
-        .setTimeMillis(draft.timeMillis)
-        .setJournalIndex(draft.journalIndex);
+        .setTimeMillis(delta.timeMillis)
+        .setJournalIndex(delta.journalIndex);
   }
 
   private void putUnfinished(UnfinishedTransaction.Builder transaction) {
-    draft.transactions =
-        draft.transactions.plus(transaction.getStatus().getTxnId(), transaction.build());
+    delta.transactions =
+        delta.transactions.plus(transaction.getStatus().getTxnId(), transaction.build());
   }
 
   private static <T> boolean hasDuplicates(List<T> items, Function<T, Object> getKey) {

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.StagedEvidence;
+import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.history.VersionedStore;
@@ -171,7 +171,7 @@ abstract class ReplayTestBase {
       staged
           .addNodeIds(nodeId)
           .addIncarnationHashes(
-              StagedEvidence.hashIncarnation(image.getNode(nodeId).getIncarnationId()));
+              StagedAcknowledgments.hashIncarnation(image.getNode(nodeId).getIncarnationId()));
     }
     return Commit.newBuilder()
         .setTxnId(nextTxnId++)
@@ -197,10 +197,13 @@ abstract class ReplayTestBase {
         .getTransaction();
   }
 
-  Outcome markVisible(long txnId, long evidenceIndex) {
+  Outcome markVisible(long txnId, long observedJournalIndex) {
     return apply(
         JournalRecord.newBuilder()
-            .setVisible(Visible.newBuilder().setTxnId(txnId).setEvidenceIndex(evidenceIndex)));
+            .setVisible(
+                Visible.newBuilder()
+                    .setTxnId(txnId)
+                    .setObservedJournalIndex(observedJournalIndex)));
   }
 
   void loadVisibly(String label) {

@@ -121,7 +121,7 @@ class ReplicaReplayTest extends ReplayTestBase {
     ReplicaChange.Builder change =
         ReplicaChange.newBuilder()
             .setPartitionId(getPartition("p10").id())
-            .setEvidenceIndex(image.journalIndex());
+            .setObservedJournalIndex(image.journalIndex());
     for (int index = 0; index < versions.length; index++) {
       change.putContiguousVersions(getReplica(index + 1).id(), versions[index]);
     }

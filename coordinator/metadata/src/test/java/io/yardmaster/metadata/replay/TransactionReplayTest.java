@@ -47,7 +47,7 @@ class TransactionReplayTest extends ReplayTestBase {
   }
 
   @Test
-  void voidsStagedEvidenceOfRestartedNode() {
+  void ignoresStagedAcknowledgmentsOfRestartedNode() {
     Commit.Builder commit = newCommit("a", 1, 2);
     registerNode(2, "store2", "second");
 
@@ -77,7 +77,7 @@ class TransactionReplayTest extends ReplayTestBase {
   }
 
   @Test
-  void makesVersionsVisibleInOrderAndOnCurrentEvidence() {
+  void makesVersionsVisibleInOrderAndOnCurrentObservation() {
     long firstTxnId = commit(newCommit("a", 1, 2)).getTxnId();
     long secondTxnId = commit(newCommit("b", 1, 2)).getTxnId();
     long oldIndex = image.journalIndex();

@@ -63,7 +63,10 @@ public final class ClusterStatements {
           setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
       default ->
           Futures.await(
-              context.getCluster().master().administer(createAdminRequest(statement).build()));
+              context
+                  .getCluster()
+                  .master()
+                  .executeAdminRequest(createAdminRequest(statement).build()));
     }
   }
 
@@ -73,7 +76,9 @@ public final class ClusterStatements {
     if (FeatureLevelChange.isRequired(
         context.getImage(), level, cluster.health().getStatus().getCoordinatorsList())) {
       Futures.await(
-          cluster.master().administer(AdminRequest.newBuilder().setFeatureLevel(level).build()));
+          cluster
+              .master()
+              .executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(level).build()));
     }
   }
 

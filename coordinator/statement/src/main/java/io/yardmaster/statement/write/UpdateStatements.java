@@ -207,7 +207,8 @@ public final class UpdateStatements {
           context
               .getCluster()
               .master()
-              .administer(AdminRequest.newBuilder().setHoldCommitsTableId(table.id()).build()));
+              .executeAdminRequest(
+                  AdminRequest.newBuilder().setHoldCommitsTableId(table.id()).build()));
       context.discardImage();
     }
   }

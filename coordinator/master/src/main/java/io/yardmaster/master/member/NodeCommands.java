@@ -24,10 +24,11 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Sends the orders that several components need. Callers derive them from committed state (S2). An
- * order without a callback is not retried: if it is lost, the node's next report causes it again.
+ * Sends the commands that several components need. Callers derive them from committed state (S2).
+ * An order without a callback is not retried: if it is lost, the node's next report causes it
+ * again.
  */
-public final class NodeOrders {
+public final class NodeCommands {
   /** Covers an fsync on a busy node. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -37,7 +38,7 @@ public final class NodeOrders {
   private final Term term;
   private final Long2ObjectMap<Long2LongMap> unsentLimitsByNode = new Long2ObjectOpenHashMap<>();
 
-  public NodeOrders(Term term) {
+  public NodeCommands(Term term) {
     this.term = term;
   }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** S11 and F3. */
-class VoterAmnesiaTest extends JournalFixture {
+class VoterStateLossTest extends JournalFixture {
   enum DiskFault {
     EMPTY,
     OLD,
@@ -76,7 +76,7 @@ class VoterAmnesiaTest extends JournalFixture {
     isolateMember(laggard);
     appendLines(20);
 
-    // The old leader answers the survey, but can neither replicate nor win an election.
+    // The old leader answers the poll, but can neither replicate nor win an election.
     victim.restoreDisk();
     leader.blockCallsTo(victim);
     victim.healNetwork();
@@ -216,7 +216,7 @@ class VoterAmnesiaTest extends JournalFixture {
   }
 
   @Test
-  void wipedVoterRejoinsUnderNewPeerIdWhileAnotherOfFiveIsSilent() throws IOException {
+  void wipedVoterRejoinsUnderNewPeerIdWhileAnotherOfFiveIsUnresponsive() throws IOException {
     List<TestMember> followers = listOthers(startCluster(5));
     appendLines(10);
     assertNothingLost();

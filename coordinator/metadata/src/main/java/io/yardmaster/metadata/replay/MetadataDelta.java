@@ -19,9 +19,9 @@ import org.pcollections.PSortedMap;
 
 /**
  * The state while one record is applied. A record is refused by throwing {@link
- * YardmasterException}; its draft is then discarded, so it takes effect wholly or not at all.
+ * YardmasterException}; its delta is then discarded, so it takes effect wholly or not at all.
  */
-final class Draft {
+final class MetadataDelta {
   final long journalIndex;
   final long timeMillis;
   ClusterState cluster;
@@ -37,7 +37,7 @@ final class Draft {
 
   private final List<Consumer<History>> historyWrites = new ArrayList<>();
 
-  Draft(History history, long journalIndex, long timeMillis) {
+  MetadataDelta(History history, long journalIndex, long timeMillis) {
     MetadataImage image = history.image();
     this.history = history;
     this.journalIndex = journalIndex;

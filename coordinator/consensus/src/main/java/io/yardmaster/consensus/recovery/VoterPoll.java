@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * @param statesByAddress the answers, this member's own included
  * @param configuredPeers the {@code peers} setting
  */
-record Survey(
+record VoterPoll(
     String ownAddress, Map<String, MemberState> statesByAddress, List<String> configuredPeers) {
 
   /** Returns the addresses of the voters, except those whose removal an answer shows committed. */
@@ -47,7 +47,7 @@ record Survey(
   }
 
   /** Returns the addresses whose answers are still needed. */
-  Set<String> getSilentAddresses() {
+  Set<String> getUnresponsiveAddresses() {
     Set<String> addresses = getVoterAddresses();
     if (Set.of(ownAddress).containsAll(addresses)) {
       // The disk may be from before the other voters were added.
@@ -85,7 +85,7 @@ record Survey(
   /** Returns whether the floor covers everything that this member may have forgotten. */
   boolean isConclusive() {
     return !getVoterAddresses().isEmpty()
-        && getSilentAddresses().isEmpty()
+        && getUnresponsiveAddresses().isEmpty()
         && !hasMajorityLostData();
   }
 
@@ -111,7 +111,7 @@ record Survey(
    * Combines this round with the next. Only members that answered both count, with the higher of
    * their two terms and logs.
    */
-  Survey mergeNextRound(Survey next) {
+  VoterPoll mergeNextRound(VoterPoll next) {
     Map<String, MemberState> mergedStates = new TreeMap<>();
     next.statesByAddress.forEach(
         (address, state) -> {
@@ -127,7 +127,7 @@ record Survey(
                     .build());
           }
         });
-    return new Survey(ownAddress, mergedStates, configuredPeers);
+    return new VoterPoll(ownAddress, mergedStates, configuredPeers);
   }
 
   private Stream<MemberState> streamVoterStates() {

@@ -10,20 +10,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a term's orders to a node until the first heartbeat to it has ended. Only a heartbeat
+ * Holds a term's commands to a node until the first heartbeat to it has ended. Only a heartbeat
  * raises the epoch (O1), so an earlier order would be refused and then wait for its backoff. A held
  * order also ends the delay of that heartbeat.
  */
-final class OrderGate {
-  private static final Logger logger = LoggerFactory.getLogger(OrderGate.class);
+final class PendingCommandQueue {
+  private static final Logger logger = LoggerFactory.getLogger(PendingCommandQueue.class);
 
   private final int initialNodeCount;
   private final LongSet openNodeIds = new LongOpenHashSet();
-  private final Long2ObjectMap<List<Runnable>> heldOrdersByNode = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<List<Runnable>> commandsByNode = new Long2ObjectOpenHashMap<>();
 
   private final Long2ObjectMap<Runnable> deferredHeartbeats = new Long2ObjectOpenHashMap<>();
 
-  OrderGate(int initialNodeCount) {
+  PendingCommandQueue(int initialNodeCount) {
     this.initialNodeCount = initialNodeCount;
   }
 
@@ -38,11 +38,11 @@ final class OrderGate {
     }
   }
 
-  void sendOrHold(long nodeId, Runnable sendOrder) {
+  void sendOrHold(long nodeId, Runnable sendCommand) {
     if (openNodeIds.contains(nodeId)) {
-      sendOrder.run();
+      sendCommand.run();
     } else {
-      heldOrdersByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(sendOrder);
+      commandsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(sendCommand);
       sendDeferredHeartbeat(nodeId);
     }
   }
@@ -55,7 +55,7 @@ final class OrderGate {
     if (openNodeIds.size() == initialNodeCount) {
       logger.info("The first heartbeats to all {} nodes have ended", initialNodeCount);
     }
-    List<Runnable> heldOrders = heldOrdersByNode.remove(nodeId);
+    List<Runnable> heldOrders = commandsByNode.remove(nodeId);
     if (heldOrders != null) {
       heldOrders.forEach(Runnable::run);
     }

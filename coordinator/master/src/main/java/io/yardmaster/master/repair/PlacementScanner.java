@@ -22,13 +22,13 @@ import java.util.Optional;
 
 /**
  * Scans the image off the event loop for what no report shows: unfinished replica changes, replicas
- * on nodes that are leaving, and imbalance. It drops decommissioned nodes once empty.
+ * on nodes that are draining, and imbalance. It drops decommissioned nodes once empty.
  */
-public final class ClusterSurveyor {
+public final class PlacementScanner {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
-  private static final double QUICK_GROWTH_PER_SURVEY = 0.05;
+  private static final double QUICK_GROWTH_PER_SCAN = 0.05;
 
-  private record Survey(
+  private record ScanResult(
       List<TabletKey> misplacedTablets,
       int underReplicatedCount,
       Long2IntOpenHashMap replicaCounts,
@@ -41,7 +41,7 @@ public final class ClusterSurveyor {
   private final RepairScheduler repairs;
   private final CompactionMonitor compaction;
 
-  public ClusterSurveyor(
+  public PlacementScanner(
       Term term,
       NodeMonitor nodes,
       ReplicaPlacer placer,
@@ -55,14 +55,14 @@ public final class ClusterSurveyor {
   }
 
   public void start() {
-    surveyCluster(new WriteRates(term.getImage(), term.nanoTime()));
+    scanCluster(new WriteRates(term.getImage(), term.nanoTime()));
   }
 
-  private void surveyCluster(WriteRates previousRates) {
+  private void scanCluster(WriteRates previousRates) {
     MetadataImage image = term.getImage();
     long startNanos = term.nanoTime();
-    LongSet leavingNodeIds =
-        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isLeaving).toList());
+    LongSet drainingNodeIds =
+        new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isDraining).toList());
     LongSet liveNodeIds =
         new LongOpenHashSet(image.nodes().keySet().stream().filter(nodes::isAlive).toList());
     Optional<Rebalancer.ClusterView> rebalancerView =
@@ -76,39 +76,39 @@ public final class ClusterSurveyor {
             .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(previousRates.image(), image));
     term.computeInBackground(
         () ->
-            surveyImage(
+            scanImage(
                 image,
                 previousRates.update(image, startNanos),
                 liveNodeIds,
-                leavingNodeIds,
+                drainingNodeIds,
                 rebalancerView),
-        survey -> {
-          placer.correctReplicaCounts(survey.replicaCounts(), startNanos);
-          dropDecommissionedNodes(survey.replicaCounts());
-          repairs.setUnderReplicatedCount(survey.underReplicatedCount());
+        scan -> {
+          placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
+          dropDecommissionedNodes(scan.replicaCounts());
+          repairs.setUnderReplicatedCount(scan.underReplicatedCount());
           repairs.checkTablets(
-              survey.misplacedTablets().iterator(),
+              scan.misplacedTablets().iterator(),
               () -> {
-                repairs.moveReplicas(survey.moves());
-                term.schedule(INTERVAL, () -> surveyCluster(survey.rates()));
+                repairs.moveReplicas(scan.moves());
+                term.schedule(INTERVAL, () -> scanCluster(scan.rates()));
               });
         });
   }
 
   /** Placement evens out the nodes by itself while many partitions are being created. */
   private static boolean isGrowingQuickly(MetadataImage previous, MetadataImage image) {
-    return image.partitions().size() > previous.partitions().size() * (1 + QUICK_GROWTH_PER_SURVEY);
+    return image.partitions().size() > previous.partitions().size() * (1 + QUICK_GROWTH_PER_SCAN);
   }
 
-  private static Survey surveyImage(
+  private static ScanResult scanImage(
       MetadataImage image,
       WriteRates rates,
       LongSet liveNodeIds,
-      LongSet leavingNodeIds,
+      LongSet drainingNodeIds,
       Optional<Rebalancer.ClusterView> rebalancerView) {
     List<TabletKey> misplacedTablets = new ArrayList<>();
     int underReplicatedCount = 0;
-    NodeStates nodeStates = new NodeStates(liveNodeIds, leavingNodeIds);
+    NodeStates nodeStates = new NodeStates(liveNodeIds, drainingNodeIds);
     for (Partition partition : image.partitions().values()) {
       for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
         underReplicatedCount += nodeStates.lacksVoter(partition.layout(), bucket) ? 1 : 0;
@@ -117,7 +117,7 @@ public final class ClusterSurveyor {
         }
       }
     }
-    return new Survey(
+    return new ScanResult(
         misplacedTablets,
         underReplicatedCount,
         ReplicaPlacer.countReplicas(image),

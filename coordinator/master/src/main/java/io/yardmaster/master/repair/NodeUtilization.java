@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
  * One kind of load on each node, and what its imbalance costs. The cost is zero within a tolerated
  * range and grows quadratically outside it.
  */
-final class NodeLoads {
+final class NodeUtilization {
   private static final double REPLICA_COUNT_TOLERANCE = 0.05;
   private static final double ROW_COUNT_TOLERANCE = 0.1;
 
@@ -28,10 +28,10 @@ final class NodeLoads {
    * A node that uses less of its compaction capacity keeps its partitions, however idle the others
    * are.
    */
-  private static final double HARMLESS_UTILIZATION = 0.8;
+  private static final double REBALANCE_UTILIZATION_THRESHOLD = 0.8;
 
   /** A smaller share of a node's capacity is not worth a clone. */
-  private static final double MIN_WRITE_RELIEF = 0.015;
+  private static final double MIN_UTILIZATION_DECREASE = 0.015;
 
   /** Uneven writes delay loads, so they outweigh uneven storage. */
   private static final double WRITE_WEIGHT = 100;
@@ -49,9 +49,9 @@ final class NodeLoads {
   private double minLevel;
   private double maxLevel;
   private double weight;
-  private double minRelief;
+  private double minDecrease;
 
-  private NodeLoads(
+  private NodeUtilization(
       MetadataImage image,
       List<StorageNode> nodes,
       ToDoubleFunction<Partition> getReplicaLoad,
@@ -69,14 +69,14 @@ final class NodeLoads {
         nodes.stream().mapToDouble(node -> levelsByNodeId.get(node.getId())).average().orElse(0);
   }
 
-  static NodeLoads ofReplicaCounts(MetadataImage image, List<StorageNode> nodes) {
-    return new NodeLoads(image, nodes, _ -> 1, _ -> 1)
+  static NodeUtilization ofReplicaCounts(MetadataImage image, List<StorageNode> nodes) {
+    return new NodeUtilization(image, nodes, _ -> 1, _ -> 1)
         .tolerateAroundMean(REPLICA_COUNT_TOLERANCE, 1);
   }
 
   /** Loaded rows stand in for size. */
-  static NodeLoads ofRowCounts(MetadataImage image, List<StorageNode> nodes) {
-    return new NodeLoads(
+  static NodeUtilization ofRowCounts(MetadataImage image, List<StorageNode> nodes) {
+    return new NodeUtilization(
             image,
             nodes,
             partition -> (double) partition.rowCount() / partition.layout().getBucketCount(),
@@ -85,24 +85,26 @@ final class NodeLoads {
   }
 
   /** Until a node has been saturated, the capacities are unknown and no write load counts. */
-  static NodeLoads ofWrites(
+  static NodeUtilization ofWrites(
       MetadataImage image, List<StorageNode> nodes, WriteRates rates, NodeCapacities capacities) {
-    NodeLoads loads =
-        new NodeLoads(
+    NodeUtilization utilization =
+        new NodeUtilization(
             image,
             nodes,
             rates::getRate,
             capacities.isKnown() ? capacities::getCapacity : _ -> Double.POSITIVE_INFINITY);
-    loads.maxLevel = Math.max(HARMLESS_UTILIZATION, loads.meanLevel * (1 + WRITE_TOLERANCE));
-    loads.weight = WRITE_WEIGHT;
-    loads.minRelief = MIN_WRITE_RELIEF;
-    loads.levelsByNodeId.forEach(
+    utilization.maxLevel =
+        Math.max(REBALANCE_UTILIZATION_THRESHOLD, utilization.meanLevel * (1 + WRITE_TOLERANCE));
+    utilization.weight = WRITE_WEIGHT;
+    utilization.minDecrease = MIN_UTILIZATION_DECREASE;
+    utilization.levelsByNodeId.forEach(
         (long nodeId, double level) -> {
-          if (level > loads.maxLevel && level <= loads.maxLevel + capacities.getNoiseMargin()) {
-            loads.exemptNodeIds.add(nodeId);
+          if (level > utilization.maxLevel
+              && level <= utilization.maxLevel + capacities.getNoiseMargin()) {
+            utilization.exemptNodeIds.add(nodeId);
           }
         });
-    return loads;
+    return utilization;
   }
 
   /**
@@ -111,7 +113,7 @@ final class NodeLoads {
    */
   double getCostChange(StorageNode node, Partition partition, int replicaCount) {
     double levelChange = getLevelChange(node, partition, replicaCount);
-    if (levelChange < 0 && (-levelChange < minRelief || exemptNodeIds.contains(node.getId()))) {
+    if (levelChange < 0 && (-levelChange < minDecrease || exemptNodeIds.contains(node.getId()))) {
       return 0;
     }
     double level = getLevel(node);
@@ -131,7 +133,7 @@ final class NodeLoads {
     levelsByNodeId.addTo(node.getId(), getLevelChange(node, partition, replicaCount));
   }
 
-  private NodeLoads tolerateAroundMean(double tolerance, double minScale) {
+  private NodeUtilization tolerateAroundMean(double tolerance, double minScale) {
     double scale = Math.max(meanLevel, minScale);
     minLevel = meanLevel - tolerance * scale;
     maxLevel = meanLevel + tolerance * scale;

@@ -8,13 +8,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
 
 /** Answers which replicas staged a transaction, from the compact form in its commit record. */
-public final class StagedEvidence {
+public final class StagedAcknowledgments {
   private final long replicaIdLimit;
   private final LongSet nodeIds;
   private final LongSet excludedReplicaIds;
 
-  /** Ignores the evidence of nodes whose incarnation is not the registered one (S3). */
-  public StagedEvidence(StagedReplicas staged, Map<Long, StorageNode> nodes) {
+  /** Ignores the acknowledgments of nodes whose incarnation is not the registered one (S3). */
+  public StagedAcknowledgments(StagedReplicas staged, Map<Long, StorageNode> nodes) {
     replicaIdLimit = staged.getReplicaIdLimit();
     excludedReplicaIds = new LongOpenHashSet(staged.getExcludedReplicaIdsList());
     int nodeCount = Math.min(staged.getNodeIdsCount(), staged.getIncarnationHashesCount());
