@@ -19,8 +19,8 @@ public final class IngestSettings {
   public static final Setting<Duration> LOAD_PRECOMMIT_TIMEOUT =
       Setting.ofDuration(
           "load_precommit_timeout",
-          "1h",
-          "Time after which a pre-committed two-phase load is aborted.");
+          "3d",
+          "Time after which a pre-committed two-phase load is aborted, unless its timeout header is longer.");
   public static final Setting<Long> MAX_LOAD_MEMORY =
       Setting.ofBytes(
           "max_load_memory",

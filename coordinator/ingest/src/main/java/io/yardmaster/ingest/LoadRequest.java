@@ -63,6 +63,7 @@ public record LoadRequest(
     private boolean strict = true;
     private Duration timeout = Duration.ofMinutes(10);
     private boolean twoPhase;
+    private Duration minPrecommitTimeout = Duration.ZERO;
     private List<PartitionVersion> readVersions = List.of();
 
     private Builder(Table table, String user) {
@@ -119,6 +120,12 @@ public record LoadRequest(
     }
 
     @CanIgnoreReturnValue
+    public Builder setMinPrecommitTimeout(Duration minPrecommitTimeout) {
+      this.minPrecommitTimeout = minPrecommitTimeout;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
     public Builder setReadVersions(List<PartitionVersion> readVersions) {
       this.readVersions = readVersions;
       return this;
@@ -139,7 +146,7 @@ public record LoadRequest(
           timeZone,
           strict,
           timeout,
-          new CommitOptions(twoPhase, readVersions));
+          new CommitOptions(twoPhase, minPrecommitTimeout, readVersions));
     }
   }
 }

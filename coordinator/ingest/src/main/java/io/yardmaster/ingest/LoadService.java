@@ -1,6 +1,7 @@
 package io.yardmaster.ingest;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.cluster.ClusterContext;
@@ -23,6 +24,7 @@ import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.DeletePredicate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -113,6 +115,19 @@ public final class LoadService {
   /** Returns whether this coordinator is receiving or committing a load with the label. */
   public boolean isLabelActive(long databaseId, String label) {
     return activeLabels.contains(new LabelKey(databaseId, label));
+  }
+
+  public TransactionContext getTransactionContext() {
+    return context;
+  }
+
+  /** Returns the reserved amounts by resource, which are 0 when idle. Call it on the event loop. */
+  public Map<String, Long> getReservations() {
+    return ImmutableMap.of(
+        "memoryBytes", admission.getReservedBytes(),
+        "activeLabels", (long) activeLabels.size(),
+        "pendingWrites", context.gate().getPendingWriteCount(),
+        "backgroundBytes", context.backgroundBytes().get());
   }
 
   /** A large load would delay its group, and a version of its own costs little per row. */

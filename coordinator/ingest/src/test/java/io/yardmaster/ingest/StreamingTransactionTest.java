@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Changes the replicas of a tablet after the first chunk of a load. */
+/** Replica changes, aborts and pre-commits after the first chunk of a load. */
 class StreamingTransactionTest {
   private final FakeCluster cluster = new FakeCluster(1, 3);
   private final Table table = cluster.master.createTable(1, 1, cluster.random);
@@ -69,6 +71,38 @@ class StreamingTransactionTest {
     cluster.master.replaceReplica(partitionId, 1);
 
     assertThat(commitTransaction().exceptionNow()).hasMessageContaining("replaced during the load");
+  }
+
+  @Test
+  void releasesAdmissionWhenAbortedWithChunkInFlight() {
+    cluster.nodes.forEach(node -> node.replyDelayMillis = 100);
+    StreamingTransaction aborted =
+        new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
+    cluster.loop.advanceMillis(0);
+    aborted.writeRows(createRows(), this::createDeadline);
+    cluster.loop.advanceMillis(10);
+    assertThat(context.gate().getPendingWriteCount()).isOne();
+
+    aborted.abort();
+    cluster.loop.advanceMillis(1_000);
+
+    assertThat(context.gate().getPendingWriteCount()).isZero();
+    assertThat(aborted.getPreviousWrite()).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT0S, P3D", "PT10M, P3D", "P7D, P7D"})
+  void precommitsForLongerOfSettingAndRequestedTimeout(Duration requested, Duration expected) {
+    StreamingTransaction twoPhase =
+        new StreamingTransaction(context, schema, new CommitOptions(true, requested, List.of()));
+    cluster.loop.advanceMillis(0);
+
+    twoPhase.commit(
+        createRows(), LoadLabel.newBuilder().setLabel("b").build(), this::createDeadline);
+    cluster.loop.advanceMillis(200);
+
+    assertThat(cluster.master.acceptedCommits.getFirst().getPrecommitTimeoutMillis())
+        .isEqualTo(expected.toMillis());
   }
 
   private CompletableFuture<LoadResult> commitTransaction() {

@@ -1,14 +1,18 @@
 package io.yardmaster.ingest.transaction;
 
 import io.yardmaster.protocol.PartitionVersion;
+import java.time.Duration;
 import java.util.List;
 
 /**
  * How a transaction ends.
  *
  * @param twoPhase whether it is only pre-committed
+ * @param minPrecommitTimeout replaces {@code load_precommit_timeout} if it is longer
  * @param readVersions it is refused if one of these partitions has a later version (S4)
  */
-public record CommitOptions(boolean twoPhase, List<PartitionVersion> readVersions) {
-  public static final CommitOptions UNCONDITIONAL = new CommitOptions(false, List.of());
+public record CommitOptions(
+    boolean twoPhase, Duration minPrecommitTimeout, List<PartitionVersion> readVersions) {
+  public static final CommitOptions UNCONDITIONAL =
+      new CommitOptions(false, Duration.ZERO, List.of());
 }

@@ -177,6 +177,8 @@ public final class LoadTransaction {
   private CompletableFuture<CommitDecision> sendCommit(
       List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
     context.guard().checkPartitions(writer.getPartitionIds());
+    Duration precommitTimeout =
+        Comparators.max(context.precommitTimeout(), options.minPrecommitTimeout());
     Commit commit =
         Commit.newBuilder()
             .setTxnId(txnId)
@@ -185,7 +187,7 @@ public final class LoadTransaction {
             .addAllPartitions(writer.getPartitionWrites())
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
-                options.twoPhase() ? Math.max(1, context.precommitTimeout().toMillis()) : 0)
+                options.twoPhase() ? Math.max(1, precommitTimeout.toMillis()) : 0)
             .addAllReadVersions(options.readVersions())
             .build();
     ended = true;

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
@@ -103,7 +104,7 @@ final class ReplicaWriter {
     return chunkWritten;
   }
 
-  /** Stops all writes, and the timer. */
+  /** Stops all writes and the timer, and fails the future of a chunk in flight. */
   void close() {
     timer.cancel();
     for (NodeWriter node : nodes.values()) {
@@ -113,6 +114,12 @@ final class ReplicaWriter {
     }
     context.backgroundBytes().addAndGet(-backgroundBytes);
     backgroundBytes = 0;
+    if (!chunkWritten.isDone()) {
+      chunkWritten.completeExceptionally(
+          new YardmasterException(
+              ErrorCode.TRANSACTION_ABORTED,
+              "txnId=%d was aborted during a write".formatted(requestTemplate.getTxnId())));
+    }
   }
 
   Set<Long> getNodeIds() {

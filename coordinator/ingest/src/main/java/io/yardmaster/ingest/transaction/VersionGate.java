@@ -131,6 +131,11 @@ public final class VersionGate implements RowsetObserver {
                 partitions.forEach(partition -> partition.finishWrite(twoPhase, loop.nanoTime())));
   }
 
+  /** Returns the number of admitted writes that have not ended, counted once per partition. */
+  public long getPendingWriteCount() {
+    return states.values().stream().mapToLong(state -> state.pendingWriteCount).sum();
+  }
+
   @Override
   public void observeReplica(long partitionId, long nodeId, ReplicaResult result) {
     PartitionState state = states.get(partitionId);
