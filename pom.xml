@@ -13,6 +13,7 @@
     <module>engine</module>
     <module>storage-node</module>
     <module>coordinator/common</module>
+    <module>coordinator/admission</module>
     <module>coordinator/rpc</module>
     <module>coordinator/consensus</module>
     <module>coordinator/metadata</module>
@@ -201,6 +202,11 @@
       <dependency>
         <groupId>io.yardmaster</groupId>
         <artifactId>common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
+        <artifactId>admission</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,118 @@
+package io.yardmaster.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.Setting;
+import io.yardmaster.common.Settings;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The budgets and queues of one coordinator. Thread-safe, and never blocks.
+ *
+ * <p>Work that can wait takes a {@link Permit} from the queue of its {@link ResourceGroup}. Memory
+ * that grows while the work runs is a {@link Reservation} in a {@link MemoryShare}, and is granted
+ * or rejected at once, because requests that waited with their memory could deadlock.
+ */
+public final class Admission {
+  private static final int CACHE_BUILD_CONCURRENCY = 2;
+  private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A connection holds up to 32 KiB of headers on the heap, and 128 KiB of its body outside it. */
+  private static final long HEAP_BYTES_PER_HTTP_CONNECTION = 256 << 10;
+
+  private final long heapBytes;
+  private final EventLoop clock;
+  private final MeterRegistry registry;
+  private final Map<MemoryShare, Budget> memory;
+  private final Map<ResourceGroup, AdmissionQueue> queues = new EnumMap<>(ResourceGroup.class);
+
+  /** Divides the heap of this process. {@code clock} runs only timers. */
+  public Admission(Settings settings, MeterRegistry registry, EventLoop clock) {
+    this(settings, registry, clock, Runtime.getRuntime().maxMemory());
+  }
+
+  public Admission(Settings settings, MeterRegistry registry, EventLoop clock, long heapBytes) {
+    this.heapBytes = heapBytes;
+    this.clock = clock;
+    this.registry = registry;
+    this.memory = MemoryTree.createBudgets(settings, heapBytes, registry);
+    for (ResourceGroup group : ResourceGroup.values()) {
+      queues.put(
+          group,
+          new AdmissionQueue(createBudget(group, settings), readLimits(group, settings), clock));
+    }
+  }
+
+  public Budget getMemory(MemoryShare share) {
+    return requireNonNull(memory.get(share));
+  }
+
+  public AdmissionQueue getQueue(ResourceGroup group) {
+    return requireNonNull(queues.get(group));
+  }
+
+  /** Returns the part of the heap that no request can take. */
+  public long getSystemMemoryBytes() {
+    return heapBytes * (100 - MemoryTree.REQUEST_PERCENT) / 100;
+  }
+
+  /** Call once: the limiter registers its metrics. */
+  public ConnectionLimiter createMysqlConnectionLimiter(int maxCount) {
+    return createConnectionLimiter("mysql_connections", maxCount);
+  }
+
+  /** Like {@link #createMysqlConnectionLimiter}, but a small heap lowers {@code maxCount}. */
+  public ConnectionLimiter createHttpConnectionLimiter(int maxCount) {
+    return createConnectionLimiter(
+        "http_connections", Math.clamp(heapBytes / HEAP_BYTES_PER_HTTP_CONNECTION, 1, maxCount));
+  }
+
+  public EventLoop getClock() {
+    return clock;
+  }
+
+  private ConnectionLimiter createConnectionLimiter(String name, int maxCount) {
+    return new ConnectionLimiter(new Budget(name, "maxCount", maxCount, registry));
+  }
+
+  private Budget createBudget(ResourceGroup group, Settings settings) {
+    String name = Budget.formatName(group);
+    Function<Setting<Integer>, Budget> fromSetting =
+        setting -> new Budget(name, setting.name(), settings.get(setting), registry);
+    return switch (group) {
+      case SMALL_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
+      case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
+      case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
+      case CACHE_BUILDS -> new Budget(name, "concurrency", CACHE_BUILD_CONCURRENCY, registry);
+      case MEMORY_INTENSIVE_QUERIES -> new Budget(name, "concurrency", 1, registry);
+      case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);
+      case PARSE_TREES -> getMemory(MemoryShare.PARSE_TREES);
+      case RETAINED_PARSE_TREES -> getMemory(MemoryShare.RETAINED_PARSE_TREES);
+    };
+  }
+
+  private static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
+    int maxLength = settings.get(AdmissionSettings.MAX_QUEUE_LENGTH);
+    return switch (group) {
+      case SMALL_QUERIES ->
+          new AdmissionQueue.Limits(
+              maxLength,
+              "query_small_",
+              settings.get(AdmissionSettings.SMALL_MAX_QUEUE_DELAY),
+              settings.get(AdmissionSettings.SMALL_QUEUE_TIMEOUT));
+      case LARGE_QUERIES, EXPORTS, CACHE_BUILDS, MEMORY_INTENSIVE_QUERIES ->
+          new AdmissionQueue.Limits(
+              maxLength,
+              "query_large_",
+              settings.get(AdmissionSettings.LARGE_MAX_QUEUE_DELAY),
+              settings.get(AdmissionSettings.LARGE_QUEUE_TIMEOUT));
+      case STATEMENT_TEXT, PARSE_TREES, RETAINED_PARSE_TREES ->
+          new AdmissionQueue.Limits(maxLength, "", MEMORY_QUEUE_TIMEOUT, MEMORY_QUEUE_TIMEOUT);
+    };
+  }
+}

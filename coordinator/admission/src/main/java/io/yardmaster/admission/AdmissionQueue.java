@@ -1,0 +1,212 @@
+package io.yardmaster.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.admission.RejectedException.Reason;
+import io.yardmaster.common.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that wait for one budget. The next grant goes to the waiting user who holds the
+ * least, so one user's backlog delays the others by at most one request. Rejections also go to the
+ * user with the backlog. Thread-safe, and never blocks.
+ */
+public final class AdmissionQueue {
+  /** A request for at most this fraction of the budget does not wait behind larger ones. */
+  private static final int SMALL_REQUEST_DIVISOR = 16;
+
+  /** A budget takes no lock, so it cannot notify the queue when a sibling frees shared memory. */
+  private static final Duration PARENT_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * The bounds on waiting.
+   *
+   * @param settingPrefix starts the names of the two durations in rejections
+   * @param maxDelay a user's new requests are rejected while an earlier one has waited longer
+   */
+  record Limits(int maxLength, String settingPrefix, Duration maxDelay, Duration timeout) {}
+
+  private final Budget budget;
+  private final Limits limits;
+  private final EventLoop clock;
+  private final Timer delayTimer;
+
+  // Guarded by this.
+  private final Map<String, Deque<Permit>> waitingByUser = new LinkedHashMap<>();
+  private final Map<String, Long> heldAmountByUser = new HashMap<>();
+  private int waitingCount;
+  private boolean isPollScheduled;
+
+  AdmissionQueue(Budget budget, Limits limits, EventLoop clock) {
+    this.budget = budget;
+    this.limits = limits;
+    this.clock = clock;
+    this.delayTimer = budget.registerTimer("yardmaster.admission.delay");
+    budget.registerGauge("yardmaster.admission.waiting", this::getWaitingCount);
+  }
+
+  /**
+   * Returns a permit that is granted or waiting, or throws {@link RejectedException}. The caller
+   * must close it. An {@code amount} above the budget's limit takes the whole budget.
+   */
+  public synchronized Permit requestPermit(String user, long amount) {
+    Permit permit = new Permit(this, user, Math.min(amount, budget.getLimit()), clock.nanoTime());
+    boolean skipsQueue = waitingCount == 0 || amount <= budget.getLimit() / SMALL_REQUEST_DIVISOR;
+    if (skipsQueue && tryHold(permit)) {
+      permit.getGrant().complete(permit);
+      return permit;
+    }
+    checkQueueDelay(permit);
+    if (waitingCount >= limits.maxLength()) {
+      evictPermitFor(user);
+    }
+    waitingByUser.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(permit);
+    waitingCount++;
+    permit.expiry = clock.schedule(limits.timeout(), () -> expirePermit(permit));
+    schedulePoll();
+    return permit;
+  }
+
+  public Budget getBudget() {
+    return budget;
+  }
+
+  public synchronized int getWaitingCount() {
+    return waitingCount;
+  }
+
+  void releasePermit(Permit permit) {
+    synchronized (this) {
+      if (permit.isHeld) {
+        permit.isHeld = false;
+        budget.release(permit.amount);
+        heldAmountByUser.computeIfPresent(
+            permit.user, (_, held) -> held == permit.amount ? null : held - permit.amount);
+      } else if (!removeWaiting(permit)) {
+        return;
+      }
+    }
+    grantWaitingPermits();
+  }
+
+  /** Completes the grants outside the lock, because they may start the work. */
+  private void grantWaitingPermits() {
+    for (Permit permit = holdNextPermit(); permit != null; permit = holdNextPermit()) {
+      permit.getGrant().complete(permit);
+    }
+  }
+
+  private synchronized @Nullable Permit holdNextPermit() {
+    if (waitingCount == 0) {
+      return null;
+    }
+    String user =
+        Collections.min(
+            waitingByUser.keySet(),
+            Comparator.comparingLong(name -> heldAmountByUser.getOrDefault(name, 0L)));
+    Deque<Permit> backlog = requireNonNull(waitingByUser.get(user));
+    Permit permit = backlog.element();
+    if (!tryHold(permit)) {
+      schedulePoll();
+      return null;
+    }
+    // The user moves to the end, so that users who hold equal amounts are served round-robin.
+    waitingByUser.remove(user);
+    waitingByUser.put(user, backlog);
+    removeWaiting(permit);
+    return permit;
+  }
+
+  private boolean tryHold(Permit permit) {
+    permit.isHeld = budget.tryReserve(permit.amount);
+    if (permit.isHeld) {
+      heldAmountByUser.merge(permit.user, permit.amount, Long::sum);
+    }
+    return permit.isHeld;
+  }
+
+  private void schedulePoll() {
+    if (budget.hasParent() && !isPollScheduled) {
+      isPollScheduled = true;
+      clock.schedule(PARENT_POLL_INTERVAL, this::pollBudget);
+    }
+  }
+
+  private void pollBudget() {
+    synchronized (this) {
+      isPollScheduled = false;
+    }
+    grantWaitingPermits();
+  }
+
+  private void checkQueueDelay(Permit permit) {
+    Deque<Permit> backlog = waitingByUser.get(permit.user);
+    if (backlog != null
+        && permit.arrivalNanos - backlog.getFirst().arrivalNanos > limits.maxDelay().toNanos()) {
+      throw budget.reject(
+          Reason.QUEUE_DELAY,
+          "a request of user=%s has waited longer than %smax_queue_delay=%dms"
+              .formatted(permit.user, limits.settingPrefix(), limits.maxDelay().toMillis()));
+    }
+  }
+
+  /**
+   * Rejects the newest request of the longest backlog, which may be the one that has just arrived.
+   */
+  private void evictPermitFor(String user) {
+    RejectedException rejection =
+        budget.reject(
+            Reason.QUEUE_FULL,
+            "%s=%d requests are waiting"
+                .formatted(AdmissionSettings.MAX_QUEUE_LENGTH.name(), limits.maxLength()));
+    Deque<Permit> ownBacklog = waitingByUser.get(user);
+    int ownLength = ownBacklog == null ? 1 : ownBacklog.size() + 1;
+    Permit evicted =
+        waitingByUser.values().stream()
+            .max(Comparator.comparingInt(Deque::size))
+            .filter(backlog -> backlog.size() > ownLength)
+            .orElseThrow(() -> rejection)
+            .getLast();
+    removeWaiting(evicted);
+    evicted.getGrant().completeExceptionally(rejection);
+  }
+
+  private void expirePermit(Permit permit) {
+    if (removeWaiting(permit)) {
+      permit
+          .getGrant()
+          .completeExceptionally(
+              budget.reject(
+                  Reason.QUEUE_TIMEOUT,
+                  "the request has waited for %squeue_timeout=%dms"
+                      .formatted(limits.settingPrefix(), limits.timeout().toMillis())));
+      grantWaitingPermits();
+    }
+  }
+
+  /** Returns whether {@code permit} was waiting. */
+  @CanIgnoreReturnValue
+  private synchronized boolean removeWaiting(Permit permit) {
+    Deque<Permit> backlog = waitingByUser.get(permit.user);
+    if (backlog == null || !backlog.remove(permit)) {
+      return false;
+    }
+    if (backlog.isEmpty()) {
+      waitingByUser.remove(permit.user);
+    }
+    waitingCount--;
+    permit.expiry.cancel();
+    delayTimer.record(Duration.ofNanos(clock.nanoTime() - permit.arrivalNanos));
+    return true;
+  }
+}

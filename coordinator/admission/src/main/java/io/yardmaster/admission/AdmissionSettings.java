@@ -1,0 +1,85 @@
+package io.yardmaster.admission;
+
+import io.yardmaster.common.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The sizes of the memory shares and resource groups. */
+public final class AdmissionSettings {
+  public static final Setting<Long> MAX_LOAD_MEMORY =
+      Setting.ofBytes(
+          "max_load_memory",
+          "0",
+          "Memory for all loads in progress, beyond which loads are refused. 0 is a quarter of the heap.");
+  public static final Setting<Integer> QUERY_MEMORY_PERCENT =
+      Setting.ofInt(
+          "query_memory_percent",
+          30,
+          1,
+          "The share of the heap that all running queries together may use on this coordinator. One query may use two thirds of that.");
+  public static final Setting<Long> RESULT_CACHE_BYTES =
+      Setting.ofBytes(
+          "query_result_cache_bytes",
+          "8GiB",
+          "The size of the cache of results by fragment, partition and version; at most a quarter of the heap is used. 0 turns off the cache and the sharing of running scans.");
+  public static final Setting<Integer> SMALL_CONCURRENCY =
+      Setting.ofInt(
+          "query_small_concurrency",
+          64,
+          1,
+          "The small queries that run at once on this coordinator. Point queries and cached results do not count.");
+  public static final Setting<Integer> LARGE_CONCURRENCY =
+      Setting.ofInt(
+          "query_large_concurrency",
+          6,
+          1,
+          "The large queries that run at once on this coordinator.");
+  public static final Setting<Integer> EXPORT_CONCURRENCY =
+      Setting.ofInt(
+          "query_export_concurrency",
+          1,
+          1,
+          "The exports that start at once on this coordinator. Each counts until it has waited 250 ms for its client, and waits like a large query.");
+  public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
+      Setting.ofDuration(
+          "query_small_max_queue_delay",
+          "2s",
+          "While a user's small query has waited longer than this for admission, that user's new small queries are refused at once.");
+  public static final Setting<Duration> SMALL_QUEUE_TIMEOUT =
+      Setting.ofDuration(
+          "query_small_queue_timeout",
+          "10s",
+          "How long a small query waits for admission before it is refused.");
+  public static final Setting<Duration> LARGE_MAX_QUEUE_DELAY =
+      Setting.ofDuration(
+          "query_large_max_queue_delay",
+          "30s",
+          "While a user's large query has waited longer than this for admission, that user's new large queries are refused at once.");
+  public static final Setting<Duration> LARGE_QUEUE_TIMEOUT =
+      Setting.ofDuration(
+          "query_large_queue_timeout",
+          "60s",
+          "How long a large query waits for admission before it is refused.");
+  public static final Setting<Integer> MAX_QUEUE_LENGTH =
+      Setting.ofInt(
+          "query_max_queue_length",
+          5_000,
+          0,
+          "The most requests of each resource group that wait for admission.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          MAX_LOAD_MEMORY,
+          QUERY_MEMORY_PERCENT,
+          RESULT_CACHE_BYTES,
+          SMALL_CONCURRENCY,
+          LARGE_CONCURRENCY,
+          EXPORT_CONCURRENCY,
+          SMALL_MAX_QUEUE_DELAY,
+          SMALL_QUEUE_TIMEOUT,
+          LARGE_MAX_QUEUE_DELAY,
+          LARGE_QUEUE_TIMEOUT,
+          MAX_QUEUE_LENGTH);
+
+  private AdmissionSettings() {}
+}

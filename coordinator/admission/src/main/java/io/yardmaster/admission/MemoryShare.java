@@ -1,0 +1,21 @@
+package io.yardmaster.admission;
+
+/** The branches of a coordinator's memory tree. {@link MemoryTree} has their sizes. */
+public enum MemoryShare {
+  /** The input and rows of loads in progress. */
+  LOADS,
+  /** The operators and fetched pages of running queries. */
+  QUERIES,
+  /** The part of {@link #QUERIES} that stays reserved for as long as clients take to read. */
+  UNREAD_RESULTS,
+  /** Cached results, and the rows that advance them to later versions. */
+  RESULT_CACHE,
+  /** The packets and tokens of long statements. */
+  STATEMENT_TEXT,
+  /** Syntax trees, and plans under construction. */
+  PARSE_TREES,
+  /** The part of {@link #PARSE_TREES} that statements other than queries keep while they run. */
+  RETAINED_PARSE_TREES,
+  /** The text and long parameters of prepared statements. */
+  PREPARED_STATEMENTS
+}

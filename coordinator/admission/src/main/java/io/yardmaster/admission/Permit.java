@@ -1,0 +1,41 @@
+package io.yardmaster.admission;
+
+import io.yardmaster.common.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** One request's position in an {@link AdmissionQueue}, and then its grant. Thread-safe. */
+public final class Permit implements AutoCloseable {
+  final String user;
+  final long amount;
+  final long arrivalNanos;
+
+  // Guarded by the queue's lock.
+  EventLoop.Cancellable expiry = () -> {};
+  boolean isHeld;
+
+  private final AdmissionQueue queue;
+  private final CompletableFuture<Permit> grant = new CompletableFuture<>();
+
+  Permit(AdmissionQueue queue, String user, long amount, long arrivalNanos) {
+    this.queue = queue;
+    this.user = user;
+    this.amount = amount;
+    this.arrivalNanos = arrivalNanos;
+  }
+
+  /** Completes when the work may start, or fails with {@link RejectedException}. */
+  public CompletableFuture<Permit> getGrant() {
+    return grant;
+  }
+
+  public boolean isGranted() {
+    return grant.state() == Future.State.SUCCESS;
+  }
+
+  /** Returns the granted amount, or leaves the queue. Idempotent. */
+  @Override
+  public void close() {
+    queue.releasePermit(this);
+  }
+}

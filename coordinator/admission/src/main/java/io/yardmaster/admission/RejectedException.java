@@ -1,0 +1,48 @@
+package io.yardmaster.admission;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+
+/** A rejection for overload. The request has had no effect, so the client may retry it. */
+public final class RejectedException extends YardmasterException {
+  private static final long serialVersionUID = 1;
+
+  /** Why a resource was not granted. Metrics and replies show the name in lower case. */
+  public enum Reason {
+    /** The resource is at its limit. */
+    EXHAUSTED,
+    /** A memory share is below its limit, but other shares hold the memory that it would borrow. */
+    HEAP_EXHAUSTED,
+    /** The user or table holds too much in relation to what is free. */
+    FAIR_SHARE,
+    /** The queue is full, and the user has the most requests in it. */
+    QUEUE_FULL,
+    /** An earlier request of the user has waited too long for a new one to join it. */
+    QUEUE_DELAY,
+    /** The request has waited for the queue's timeout. */
+    QUEUE_TIMEOUT,
+    /** A new connection replaced this one, which had not authenticated. */
+    UNAUTHENTICATED
+  }
+
+  private final String resource;
+  private final Reason reason;
+
+  RejectedException(String resource, Reason reason, String detail) {
+    super(
+        ErrorCode.OVERLOADED,
+        "Overloaded (resource=%s, reason=%s): %s; retry later"
+            .formatted(resource, Budget.formatName(reason), detail));
+    this.resource = resource;
+    this.reason = reason;
+  }
+
+  /** Returns whether {@code budget}, or its queue, rejected the request. */
+  public boolean isFrom(Budget budget) {
+    return resource.equals(budget.getName());
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}

@@ -1,0 +1,154 @@
+package io.yardmaster.admission;
+
+import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deadline, cancellation and CPU time slices of a request that runs on a thread of its own.
+ * Only {@link #cancel} may be called by other threads.
+ */
+public final class RequestControl {
+  private static final ScopedValue<RequestControl> CURRENT = ScopedValue.newInstance();
+
+  /** Virtual threads are not preempted, so a long computation yields its carrier this often. */
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Keeps the deadline arithmetic far from overflow. */
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
+  private final EventLoop clock;
+  private final long startNanos;
+  private long timeoutNanos;
+  private long sliceStartNanos;
+  private int yieldCount;
+  private volatile boolean cancelled;
+  private volatile @Nullable Thread waitingThread;
+
+  public RequestControl(EventLoop clock, Duration timeout) {
+    this.clock = clock;
+    this.startNanos = clock.nanoTime();
+    this.sliceStartNanos = startNanos;
+    setTimeout(timeout);
+  }
+
+  /**
+   * Calls {@link #checkRunning} of the request that this thread runs within {@link #callAsCurrent},
+   * if any. It is for code that libraries call back, such as parser rules and optimizer rules.
+   */
+  public static void checkCurrent() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().checkRunning();
+    }
+  }
+
+  public <T, X extends Throwable> T callAsCurrent(ScopedValue.CallableOp<T, X> action) throws X {
+    return ScopedValue.where(CURRENT, this).call(action);
+  }
+
+  /** {@code timeout} counts from the start of the request. */
+  public void setTimeout(Duration timeout) {
+    timeoutNanos = Comparators.min(timeout, MAX_TIMEOUT).toNanos();
+  }
+
+  public long getDeadlineNanos() {
+    return startNanos + timeoutNanos;
+  }
+
+  /** Returns the time until the deadline, or throws like {@link #checkRunning}. */
+  public Duration getRemainingTime() {
+    long nowNanos = clock.nanoTime();
+    throwIfStopped(nowNanos);
+    return Duration.ofNanos(getDeadlineNanos() - nowNanos);
+  }
+
+  /** Returns how many time slices the request has used up. */
+  public int getYieldCount() {
+    return yieldCount;
+  }
+
+  public void cancel() {
+    cancelled = true;
+    LockSupport.unpark(waitingThread);
+  }
+
+  /** Throws {@code CANCELLED} or {@code TIMEOUT} if the request must stop. */
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread does give up its carrier.
+  public void checkRunning() {
+    long nowNanos = clock.nanoTime();
+    throwIfStopped(nowNanos);
+    if (nowNanos - sliceStartNanos > TIME_SLICE_NANOS) {
+      yieldCount++;
+      Thread.yield();
+      sliceStartNanos = clock.nanoTime();
+    }
+  }
+
+  /**
+   * Blocks until {@code future} is complete or the request must stop. It never alters the future.
+   */
+  @CanIgnoreReturnValue
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      Thread thread = Thread.currentThread();
+      waitingThread = thread;
+      var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
+      // A timed park of a virtual thread would wake the JDK's timer thread.
+      EventLoop.Cancellable deadlineTimer =
+          clock.schedule(
+              Duration.ofNanos(getDeadlineNanos() - clock.nanoTime()),
+              () -> LockSupport.unpark(thread));
+      try {
+        while (!future.isDone()) {
+          throwIfStopped(clock.nanoTime());
+          LockSupport.park(future);
+        }
+      } finally {
+        deadlineTimer.cancel();
+      }
+      waitingThread = null;
+      sliceStartNanos = clock.nanoTime();
+    }
+    if (future.isCompletedExceptionally()) {
+      throwIfStopped(clock.nanoTime());
+      throw YardmasterException.from(future.exceptionNow());
+    }
+    return future.resultNow();
+  }
+
+  /** Blocks until {@code permit} is granted, and returns it. Closes it if the wait fails. */
+  @CanIgnoreReturnValue
+  public Permit awaitPermit(Permit permit) {
+    try {
+      return awaitResult(permit.getGrant());
+    } catch (RuntimeException e) {
+      permit.close();
+      throw e;
+    }
+  }
+
+  public void sleep(Duration duration) {
+    CompletableFuture<Duration> timer = new CompletableFuture<>();
+    clock.schedule(duration, () -> timer.complete(duration));
+    awaitResult(timer);
+  }
+
+  private void throwIfStopped(long nowNanos) {
+    if (cancelled || Thread.currentThread().isInterrupted()) {
+      throw new YardmasterException(ErrorCode.CANCELLED, "Query execution was interrupted");
+    }
+    if (nowNanos - startNanos >= timeoutNanos) {
+      throw new YardmasterException(
+          ErrorCode.TIMEOUT,
+          "The request exceeded its timeout=%dms"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.yardmaster.admission;
+
+/** The kinds of work that queue separately, so that none waits behind another kind. */
+public enum ResourceGroup {
+  /** Queries that scan little on the storage nodes, such as those of dashboards. */
+  SMALL_QUERIES,
+  /** Queries that scan many tablets or rows. */
+  LARGE_QUERIES,
+  /** Queries that are certain to return many rows. */
+  EXPORTS,
+  /** Scans that fill the result cache while no client waits for them. */
+  CACHE_BUILDS,
+  /** Queries that need much of {@link MemoryShare#QUERIES}, and so run one at a time. */
+  MEMORY_INTENSIVE_QUERIES,
+  /** Its permits are bytes of {@link MemoryShare#STATEMENT_TEXT}. */
+  STATEMENT_TEXT,
+  /** Its permits are bytes of {@link MemoryShare#PARSE_TREES}. */
+  PARSE_TREES,
+  /** Its permits are bytes of {@link MemoryShare#RETAINED_PARSE_TREES}. */
+  RETAINED_PARSE_TREES
+}
