@@ -80,7 +80,8 @@ final class CacheRequest implements AutoCloseable {
       return false;
     }
     Branch branch = createBranch(index);
-    ResultCache.Claim claim = cache.tryClaim(branch.key(), branch.getVersion());
+    ResultCache.Claim claim =
+        cache.tryClaim(branch.key(), branch.getVersion(), template.getPartitions().size());
     return claim == null
         ? tryFind(index)
         : claimed.add(new Claimed(index, branch, claim, new ArrayList<>()));
@@ -123,8 +124,10 @@ final class CacheRequest implements AutoCloseable {
     }
   }
 
+  /** The claims failed together, so a stage with fewer partitions may still compute its own. */
   void markClaimsUncacheable() {
-    claimed.forEach(entry -> cache.markUncacheable(entry.branch().key()));
+    int partitionCount = template.getPartitions().size();
+    claimed.forEach(entry -> cache.markUncacheable(entry.branch().key(), partitionCount));
   }
 
   /**
@@ -134,7 +137,7 @@ final class CacheRequest implements AutoCloseable {
   void markLargeResultsUncacheable(long maxBytes) {
     for (int position = 0; position < computedRows.size(); position++) {
       if (BatchCodec.getEncodedSize(computedRows.get(position)) > maxBytes) {
-        cache.markUncacheable(claimed.get(position).branch().key());
+        cache.markUncacheable(claimed.get(position).branch().key(), /* partitionCount= */ 1);
       }
     }
   }

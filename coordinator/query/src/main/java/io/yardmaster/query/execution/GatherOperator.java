@@ -53,15 +53,15 @@ final class GatherOperator implements Operator {
   /** A stage that has returned nothing can start again, even if the query has returned rows. */
   private @Nullable Batch readFirstBatch() {
     for (int startCount = 1; ; startCount++) {
-      Operator started = stageOpener.get();
-      stage = started;
       try {
-        return started.readBatch();
+        stage = stageOpener.get(); // A cached stage scans while it opens.
+        return stage.readBatch();
       } catch (YardmasterException e) {
         if (e.getCode() != ErrorCode.UNAVAILABLE || startCount == MAX_START_COUNT) {
           throw e;
         }
-        started.close();
+        close();
+        stage = null;
       }
     }
   }

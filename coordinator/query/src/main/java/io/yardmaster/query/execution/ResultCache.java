@@ -40,7 +40,10 @@ final class ResultCache {
 
   private final Cache<Key, Entry> entries;
   private final Set<HashCode> seenFingerprints;
-  private final Set<Key> uncacheableKeys;
+
+  /** For each key, the fewest partitions of a stage that failed to compute its entry. */
+  private final Map<Key, Integer> uncacheablePartitionCounts;
+
   private final Map<Key, Misses> missesByKey;
   private final Counter hitCounter;
   private final Counter missCounter;
@@ -83,7 +86,7 @@ final class ResultCache {
             .<Key, Entry>weigher((_, entry) -> ENTRY_OVERHEAD_BYTES + entry.byteCount())
             .build();
     seenFingerprints = Collections.newSetFromMap(createHistory(clock));
-    uncacheableKeys = Collections.newSetFromMap(createHistory(clock));
+    uncacheablePartitionCounts = createHistory(clock);
     missesByKey = createHistory(clock);
     hitCounter = meterRegistry.counter("yardmaster.query.result_cache.requests", "result", "hit");
     missCounter = meterRegistry.counter("yardmaster.query.result_cache.requests", "result", "miss");
@@ -106,9 +109,12 @@ final class ResultCache {
     return entry.rows();
   }
 
-  /** Returns null if the key is uncacheable, or has an entry of this version or a later one. */
-  @Nullable Claim tryClaim(Key key, long version) {
-    if (uncacheableKeys.contains(key)) {
+  /**
+   * Returns null if the key is uncacheable for a stage of {@code partitionCount} partitions, or has
+   * an entry of this version or a later one.
+   */
+  @Nullable Claim tryClaim(Key key, long version, int partitionCount) {
+    if (partitionCount >= uncacheablePartitionCounts.getOrDefault(key, Integer.MAX_VALUE)) {
       return null;
     }
     Entry pending = new Entry(version, new CompletableFuture<>(), 0);
@@ -138,9 +144,12 @@ final class ResultCache {
         .count();
   }
 
-  /** Refuses claims of the key for a while. An existing entry stays. */
-  void markUncacheable(Key key) {
-    uncacheableKeys.add(key);
+  /**
+   * For a while, refuses claims of the key by stages of at least {@code partitionCount} partitions.
+   * An existing entry stays.
+   */
+  void markUncacheable(Key key, int partitionCount) {
+    uncacheablePartitionCounts.merge(key, partitionCount, Math::min);
   }
 
   private static <K, V> Map<K, V> createHistory(EventLoop clock) {

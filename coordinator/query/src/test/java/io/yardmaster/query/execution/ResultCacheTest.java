@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,6 +158,21 @@ class ResultCacheTest {
 
     assertThat(runAndCountScannedTablets(plan)).isGreaterThan(2 * probeTabletCount);
     assertThat(runAndCountScannedTablets(plan)).isEqualTo(probeTabletCount);
+  }
+
+  @Test
+  void cachesANarrowDateRangeAfterAWideOneWasOversized() {
+    LogicalPlan firstDays = scanTable(events, compareColumn(DAY, "less", 3));
+    UnaryOperator<LogicalPlan> panel =
+        days -> new LogicalPlan.Join(PlanNode.Join.Kind.INNER, days, firstDays, List.of(), null, 1);
+    LogicalPlan oneDay =
+        panel.apply(
+            scanTable(events, compareColumn(DAY, "greater", 3), compareColumn(DAY, "less", 5)));
+    runAndCountScannedTablets(panel.apply(scanTable(events)));
+
+    runAndCountScannedTablets(oneDay);
+
+    assertThat(runAndCountScannedTablets(oneDay)).isZero();
   }
 
   @Test

@@ -1,0 +1,33 @@
+package io.yardmaster.query.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ValuesOperator;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class GatherOperatorTest {
+  @Test
+  void restartsAStageThatFailsWhileOpening() {
+    AtomicInteger openCount = new AtomicInteger();
+    Supplier<Operator> stageOpener =
+        () -> {
+          if (openCount.incrementAndGet() == 1) {
+            throw new YardmasterException(ErrorCode.UNAVAILABLE, "A node failed during the scan");
+          }
+          return new ValuesOperator(List.of(), Collections.emptyIterator());
+        };
+
+    try (GatherOperator gather = new GatherOperator(List.of(), stageOpener, _ -> {})) {
+      assertThat(gather.readBatch()).isNull();
+    }
+
+    assertThat(openCount).hasValue(2);
+  }
+}
