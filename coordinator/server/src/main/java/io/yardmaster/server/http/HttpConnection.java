@@ -25,6 +25,7 @@ import io.yardmaster.server.ClientListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -177,6 +178,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               channel.pipeline().get(SslHandler.class) != null);
     } catch (IllegalArgumentException e) {
       return HttpReply.ofEnvelope(400, 400, "Bad Request", e.getMessage()).toFuture();
+    }
+    Optional<HttpReply> refusal = CrossOriginCheck.findRefusal(method, call);
+    if (refusal.isPresent()) {
+      return refusal.get().toFuture();
     }
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(_ -> runRoute(match.route(), call), match.executor());

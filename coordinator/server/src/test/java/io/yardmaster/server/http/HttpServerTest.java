@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated("One test occupies the JVM's scheduler of virtual threads")
@@ -132,6 +133,31 @@ class HttpServerTest {
     } finally {
       finished.set(true);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Origin: http://warehouse:8030, 200",
+    "Origin: https://WAREHOUSE:8030, 200",
+    "Origin: http://warehouse:8031, 403",
+    "Origin: http://other.example, 403",
+    "Origin: null, 403",
+    "Sec-Fetch-Site: cross-site, 403",
+    "Sec-Fetch-Site: same-site, 403",
+    "'Sec-Fetch-Site: same-origin\r\nOrigin: https://proxy.example', 200"
+  })
+  void refusesStateChangingRequestFromAnotherOrigin(String headers, int expectedStatus)
+      throws IOException {
+    sendText(PUT + "Host: warehouse:8030\r\n" + headers + "\r\n" + CLOSE);
+
+    assertThat(readUntilClosed()).startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @Test
+  void answersGetFromAnotherOrigin() throws IOException {
+    sendText("GET /health HTTP/1.1\r\nSec-Fetch-Site: cross-site\r\n" + CLOSE);
+
+    assertThat(readUntilClosed()).endsWith("healthy");
   }
 
   @Test
