@@ -1,11 +1,11 @@
 package io.yardmaster.server;
 
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.PrivateDirectories;
 import io.yardmaster.common.YardmasterException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -20,7 +20,7 @@ final class DataDirectoryLock {
   static Closeable lockDirectory(Path directory) throws IOException {
     FileChannel channel =
         FileChannel.open(
-            Files.createDirectories(directory).resolve("lock"),
+            PrivateDirectories.createDirectories(directory).resolve("lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {

@@ -2,6 +2,7 @@ package io.yardmaster.cli.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.yardmaster.common.PrivateDirectories;
 import io.yardmaster.consensus.raft.JournalAdministration;
 import java.io.IOException;
 import java.io.Writer;
@@ -94,7 +95,7 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
 
   private void writeInitialFiles() throws IOException {
     for (String name : List.of("conf", "logs", "run")) {
-      Files.createDirectories(path.resolve(name));
+      PrivateDirectories.createDirectories(path.resolve(name));
     }
     for (int index = 0; index < spec.coordinators().count(); index++) {
       Member voter = configureMember(getMember(MemberKind.COORDINATOR, index), Map.of());
@@ -131,7 +132,7 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
     additionalSettings.forEach(settings::setProperty);
     try (Writer writer = Files.newBufferedWriter(member.configFile())) {
       settings.store(writer, "Read at every start of " + member.name());
-      Files.createDirectories(member.dataDirectory());
+      PrivateDirectories.createDirectories(member.dataDirectory());
     } catch (IOException e) {
       throw new ClusterException("Cannot write " + member.configFile(), e);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.util.Utils;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.PrivateDirectories;
 import io.yardmaster.common.YardmasterException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -66,7 +67,7 @@ public record JournalDirectory(Path root) {
 
   /** Creates the directory and locks it against other processes, until the result is closed. */
   public Closeable acquireLock() throws IOException {
-    Files.createDirectories(root);
+    PrivateDirectories.createDirectories(root);
     Path dataDirectory = requireNonNull(root.getParent());
     Utils.fsync(dataDirectory.toFile());
     Utils.fsync(dataDirectory.resolve("..").toFile());
