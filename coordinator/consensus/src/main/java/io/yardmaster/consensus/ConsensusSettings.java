@@ -33,6 +33,11 @@ public final class ConsensusSettings {
   public static final Setting<Long> SNAPSHOT_ENTRY_BYTES =
       Setting.ofBytes(
           "snapshot_entry_bytes", "64MiB", "Journal bytes after which a snapshot is written.");
+  public static final Setting<Long> CATCH_UP_LOG_BYTES =
+      Setting.ofBytes(
+          "catch_up_log_bytes",
+          "2GiB",
+          "Journal bytes for which the master postpones its next snapshot while a coordinator catches up. A longer log prolongs the master's next restart.");
   public static final Setting<Path> WATERMARK_DIRECTORY =
       new Setting<>(
           "watermark_directory",
@@ -53,6 +58,7 @@ public final class ConsensusSettings {
           READ_BARRIER_TIMEOUT,
           SNAPSHOT_ENTRY_COUNT,
           SNAPSHOT_ENTRY_BYTES,
+          CATCH_UP_LOG_BYTES,
           WATERMARK_DIRECTORY,
           VOTER_REPLACEMENT_DELAY);
 

@@ -13,4 +13,5 @@ record JournalContext(
     JournalDirectory directory,
     JournalStateMachine<?> stateMachine,
     PeerClient client,
-    PeerServer server) {}
+    PeerServer server,
+    JournalMetrics metrics) {}

@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
@@ -14,11 +15,20 @@ final class JournalMetrics {
   private final MeterRegistry registry;
   private final Timer appendTimer;
   private final Timer readIndexTimer;
+  private final Counter sentSnapshotCounter;
 
   JournalMetrics(MeterRegistry registry) {
     this.registry = registry;
     appendTimer = registry.timer("yardmaster.journal.append");
     readIndexTimer = registry.timer("yardmaster.journal.read.index");
+    sentSnapshotCounter =
+        Counter.builder("yardmaster.journal.sent.snapshots")
+            .description("Snapshot copies to other coordinators that this master began")
+            .register(registry);
+  }
+
+  void countSentSnapshot() {
+    sentSnapshotCounter.increment();
   }
 
   void registerGauges(MetadataJournal<?> journal) {

@@ -23,6 +23,7 @@ import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.recovery.VoterRecovery;
 import io.yardmaster.consensus.storage.DiskInspection;
+import io.yardmaster.consensus.storage.DiskSpace;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.consensus.storage.SnapshotVerifier;
@@ -78,8 +79,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private volatile @Nullable DurableState state;
   private volatile @Nullable RunningJournal running;
 
-  private RaftJournal(
-      JournalContext context, MeterRegistry registry, Consumer<Throwable> fatalErrorHandler)
+  private RaftJournal(JournalContext context, Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.context = context;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -91,7 +91,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     snapshotVerifier =
         new SnapshotVerifier(context.directory(), context.stateMachine()::isCheckedOnRead);
     leadership = new LeadershipTracker(context.ownAddress());
-    metrics = new JournalMetrics(registry);
+    metrics = context.metrics();
     readBarrier =
         new ReadBarrier(
             this::startReadIndex,
@@ -130,10 +130,11 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
             JournalDirectory.inDataDirectory(dataDirectory),
             stateMachine,
             client,
-            server);
+            server,
+            new JournalMetrics(registry));
     RaftJournal<R> journal;
     try {
-      journal = new RaftJournal<>(context, registry, fatalErrorHandler);
+      journal = new RaftJournal<>(context, fatalErrorHandler);
     } catch (IOException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_SETTING,
@@ -342,7 +343,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
         detail);
   }
 
-  private void reportFatalError(Throwable error) {
+  private void reportFatalError(Throwable failure) {
+    Throwable error = DiskSpace.explainFailure(failure, context.directory().root().toFile());
     if (!closed && fatalError.compareAndSet(null, error)) {
       snapshotVerifier.requestFullVerification();
       fatalErrorHandler.accept(error);

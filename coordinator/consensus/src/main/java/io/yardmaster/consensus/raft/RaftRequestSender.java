@@ -37,6 +37,7 @@ final class RaftRequestSender {
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(2);
 
   private final PeerClient client;
+  private final JournalMetrics metrics;
   private final NodeImpl node;
   private final DurableState state;
   private final SnapshotManager snapshots;
@@ -44,12 +45,13 @@ final class RaftRequestSender {
   private final Set<String> unresponsiveAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
-      PeerClient client,
+      JournalContext context,
       NodeImpl node,
       DurableState state,
       SnapshotManager snapshots,
       PreVoteArbiter preVoteArbiter) {
-    this.client = client;
+    this.client = context.client();
+    this.metrics = context.metrics();
     this.node = node;
     this.state = state;
     this.snapshots = snapshots;
@@ -108,6 +110,11 @@ final class RaftRequestSender {
                   "peerId=%s is not running",
                   request.getPeerId());
               snapshots.verifySnapshot(request.getMeta().getLastIncludedIndex());
+              logger.info(
+                  "Sending the snapshot at index={} to {}",
+                  request.getMeta().getLastIncludedIndex(),
+                  invocation.address);
+              metrics.countSentSnapshot();
               invocation.send(RaftMethod.INSTALL_SNAPSHOT, request);
             },
             Thread::startVirtualThread)
@@ -185,6 +192,9 @@ final class RaftRequestSender {
             && response instanceof ReadIndexResponse result
             && result.getSuccess()) {
           commitReadIndex(read, result.getIndex(), reply.getStableTerm());
+        } else if (request instanceof AppendEntriesRequest heartbeat
+            && method.equals(RaftMethod.HEARTBEAT)) {
+          snapshots.getFollowerPositions().recordPosition(address, heartbeat.getPrevLogIndex());
         }
       } catch (InvalidProtocolBufferException | RuntimeException e) {
         callback.complete(null, e);

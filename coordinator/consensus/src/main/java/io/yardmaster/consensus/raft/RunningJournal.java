@@ -37,7 +37,12 @@ final class RunningJournal implements AutoCloseable {
   private static final String GROUP_ID = "metadata";
   private static final Duration JOIN_INTERVAL = Duration.ofMillis(500);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration SNAPSHOT_TRANSFER_TIMEOUT = Duration.ofHours(1);
+
+  /**
+   * A timeout restarts the copy. A member that stops closes its connection, which ends the call.
+   */
+  private static final Duration SNAPSHOT_TRANSFER_TIMEOUT = Duration.ofDays(1);
+
   private static final int MAX_UNAPPLIED_BYTES = 256 << 20;
   private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final int MAX_REQUESTS_IN_FLIGHT = 32;
@@ -204,8 +209,7 @@ final class RunningJournal implements AutoCloseable {
   private NodeOptions createNodeOptions() {
     NodeOptions options =
         new MemberOptions(
-            new RaftRequestSender(context.client(), node, state, snapshots, preVoteArbiter),
-            electionTimer);
+            new RaftRequestSender(context, node, state, snapshots, preVoteArbiter), electionTimer);
     options.setServiceFactory(new TrackedStorageFactory(state));
     options.setLogUri(context.directory().logDirectory().toString());
     options.setSnapshotUri(context.directory().snapshotsDirectory().toString());

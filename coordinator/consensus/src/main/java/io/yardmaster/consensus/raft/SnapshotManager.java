@@ -44,6 +44,8 @@ final class SnapshotManager {
   private final Consumer<Throwable> fatalErrorHandler;
   private final int maxEntryCount;
   private final long maxEntryBytes;
+  private final long maxCatchUpBytes;
+  private final FollowerPositions followers = new FollowerPositions();
   private final AtomicLong appliedBytes = new AtomicLong();
   private volatile long damagedSnapshotIndex = NO_INDEX;
   private volatile @Nullable SnapshotMeta savedMeta;
@@ -64,6 +66,11 @@ final class SnapshotManager {
     this.fatalErrorHandler = fatalErrorHandler;
     maxEntryCount = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_COUNT);
     maxEntryBytes = settings.get(ConsensusSettings.SNAPSHOT_ENTRY_BYTES);
+    maxCatchUpBytes = settings.get(ConsensusSettings.CATCH_UP_LOG_BYTES);
+  }
+
+  FollowerPositions getFollowerPositions() {
+    return followers;
   }
 
   void addAppliedBytes(int entryBytes) {
@@ -92,10 +99,14 @@ final class SnapshotManager {
 
   private boolean isSnapshotDue(long appliedIndex) {
     long snapshotIndex = state.getSnapshotIndex();
+    boolean isLogLong =
+        appliedIndex - snapshotIndex >= maxEntryCount || appliedBytes.get() >= maxEntryBytes;
+    // Truncating entries that a follower still needs would force it to copy another snapshot.
+    boolean isLogNeeded =
+        followers.isAnyBehind(snapshotIndex) && appliedBytes.get() < maxCatchUpBytes;
     // After a power loss, only a snapshot shows that a removed voter need not be waited for.
     return appliedIndex > snapshotIndex
-        && (appliedIndex - snapshotIndex >= maxEntryCount
-            || appliedBytes.get() >= maxEntryBytes
+        && ((isLogLong && !isLogNeeded)
             || snapshotIndex == damagedSnapshotIndex
             || state.haveVotersChangedSinceSnapshot(appliedIndex));
   }
@@ -158,6 +169,7 @@ final class SnapshotManager {
       state.addSnapshot(files.verifyFiles());
       stateMachine.loadSnapshot(files.createStateDirectory());
       appliedBytes.set(0);
+      logger.info("Installed the leader's snapshot at index={}", state.getSnapshotIndex());
     }
   }
 

@@ -145,6 +145,33 @@ class ReplicationTest extends JournalFixture {
   }
 
   @Test
+  void keepsTheLogForAMemberWhoseSnapshotCopyOutlastsSeveralSnapshotIntervals() {
+    TestMember leader = startClusterWithHeldSnapshotCopy();
+
+    for (int i = 0; i < 4; i++) {
+      appendUntilNextSnapshot(listOthers(leader).getLast());
+    }
+    healNetwork();
+
+    assertNothingLost();
+    assertThat(leader.getSentSnapshotCount()).isOne();
+    appendUntilNextSnapshot(leader);
+  }
+
+  @Test
+  void truncatesTheLogAtCatchUpLogBytesDespiteAStalledSnapshotCopy() {
+    settings = settings.with(ConsensusSettings.CATCH_UP_LOG_BYTES, "1KiB");
+    TestMember leader = startClusterWithHeldSnapshotCopy();
+
+    appendLines(200);
+
+    // The snapshot that is being copied stays too.
+    waitUntil("the leader saves another snapshot", () -> listSnapshots(leader).size() > 1);
+    healNetwork();
+    assertNothingLost();
+  }
+
+  @Test
   void replacesDamagedSnapshotOfLeaderBeforeSendingIt() throws IOException {
     settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "50");
     TestMember leader = startCluster(1);
@@ -166,5 +193,20 @@ class ReplicationTest extends JournalFixture {
     assertThatThrownBy(bootstrap::run).hasMessageContaining("Another coordinator is using");
     member.kill();
     assertThatThrownBy(bootstrap::run).hasMessageContaining("already holds a journal");
+  }
+
+  /** Returns the leader, whose first follower has begun to copy a snapshot. */
+  private TestMember startClusterWithHeldSnapshotCopy() {
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "50");
+    TestMember leader = startCluster(3);
+    TestMember follower = listOthers(leader).getFirst();
+    assertNothingLost();
+    follower.kill();
+    appendUntilNextSnapshot(leader);
+    appendUntilNextSnapshot(leader);
+    follower.holdSnapshotCopy();
+    follower.start();
+    waitUntil("the leader sends a snapshot", () -> leader.getSentSnapshotCount() > 0);
+    return leader;
   }
 }

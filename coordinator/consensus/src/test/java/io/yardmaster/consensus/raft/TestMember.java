@@ -3,6 +3,8 @@ package io.yardmaster.consensus.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,10 +50,13 @@ final class TestMember implements PeerClient {
   private final Set<String> blockedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<String, Duration> replicationDelays = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private final AtomicInteger sentSnapshotCount = new AtomicInteger();
   private Settings settings;
   private NettyTransport transport;
   private volatile boolean running;
   private volatile Duration voteDelay = Duration.ZERO;
+  private volatile CompletableFuture<Void> snapshotCopyGate =
+      CompletableFuture.completedFuture(null);
   private volatile RaftJournal<Integer> journal;
   private volatile ListStateMachine stateMachine;
 
@@ -126,7 +131,17 @@ final class TestMember implements PeerClient {
     voteDelay = delay;
   }
 
+  /** Holds this member's requests for snapshot files until {@link #healNetwork}. */
+  void holdSnapshotCopy() {
+    snapshotCopyGate = new CompletableFuture<>();
+  }
+
+  int getSentSnapshotCount() {
+    return sentSnapshotCount.get();
+  }
+
   void healNetwork() {
+    snapshotCopyGate.complete(null);
     blockedAddresses.clear();
     replicationDelays.clear();
   }
@@ -179,6 +194,12 @@ final class TestMember implements PeerClient {
       String target, RpcMethod<Q, R> method, Q request, Duration timeout) {
     if (blockedAddresses.contains(target)) {
       return CompletableFuture.failedFuture(new RpcException(Reason.TIMEOUT, "blocked"));
+    }
+    if (request instanceof InstallSnapshotRequest) {
+      sentSnapshotCount.incrementAndGet();
+    }
+    if (request instanceof GetFileRequest) {
+      return snapshotCopyGate.thenCompose(_ -> transport.call(target, method, request, timeout));
     }
     if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
       return transport
