@@ -92,6 +92,7 @@ catalogStatement
   | 'RECOVER' 'DATABASE' qualifiedName recoveryOptions                           #recoverDatabase
   | 'RECOVER' 'TABLE' qualifiedName recoveryOptions                              #recoverTable
   | 'RECOVER' 'PARTITION' identifier recoveryOptions 'FROM' qualifiedName        #recoverPartition
+  | 'DROP' 'CATALOG' 'RECYCLE' 'BIN' 'WHERE' nameOrString '=' id=INTEGER_LITERAL  #purgeRecycleBin
   ;
 
 recoveryOptions: id=INTEGER_LITERAL? ('AS' newName=identifier)?;

@@ -16,6 +16,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.CatalogMaintenance;
 import io.yardmaster.master.catalog.CommandExecutor;
 import io.yardmaster.master.catalog.ReplicaCreator;
+import io.yardmaster.master.catalog.RetiredReplicaScanner;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeCommands;
@@ -73,6 +74,7 @@ final class ActiveMaster {
     compaction.start();
     new PlacementScanner(term, nodes, placer, repairs, compaction).start();
     new CatalogMaintenance(term, commands).start();
+    new RetiredReplicaScanner(term, nodes, placer, nodeCommands).start();
   }
 
   void propose(JournalRecord record, CompletableFuture<OutcomeReply> reply) {
@@ -103,7 +105,7 @@ final class ActiveMaster {
    * The last step replaces the cluster id, the epoch offset and the nodes, so the term restarts.
    */
   private void proposeImportStep(JournalRecord record, Consumer<Outcome> callback) {
-    term.checkReplayable(record);
+    var _ = term.previewRecord(record);
     term.propose(
         record.toBuilder(),
         outcome -> {

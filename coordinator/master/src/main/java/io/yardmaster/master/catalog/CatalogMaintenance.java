@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,18 +44,27 @@ public final class CatalogMaintenance {
   }
 
   public void start() {
-    term.scheduleRepeatedly(INTERVAL, this::purgeExpiredObjects);
+    term.schedule(INTERVAL, this::purgeExpiredObjects);
     term.scheduleRepeatedly(INTERVAL, this::updateDynamicPartitions);
   }
 
   private void purgeExpiredObjects() {
     Collection<RecycledObject> objects = term.getImage().catalog().recycleBin().values();
     firstSeenNanos.keySet().retainAll(new HashSet<>(objects));
-    for (RecycledObject object : objects) {
-      if (term.hasElapsed(
-          retention, firstSeenNanos.computeIfAbsent(object, _ -> term.nanoTime()))) {
-        term.propose(JournalRecord.newBuilder().setPurge(object), _ -> {});
-      }
+    purgeNextObject(objects.stream().filter(this::hasExpired).toList().iterator());
+  }
+
+  private boolean hasExpired(RecycledObject object) {
+    return term.hasElapsed(retention, firstSeenNanos.computeIfAbsent(object, _ -> term.nanoTime()));
+  }
+
+  /** One record at a time, so that commits do not wait behind a whole bin that expires at once. */
+  private void purgeNextObject(Iterator<RecycledObject> objects) {
+    if (objects.hasNext()) {
+      term.propose(
+          JournalRecord.newBuilder().setPurge(objects.next()), _ -> purgeNextObject(objects));
+    } else {
+      term.schedule(INTERVAL, this::purgeExpiredObjects);
     }
   }
 

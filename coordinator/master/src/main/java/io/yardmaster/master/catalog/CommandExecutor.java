@@ -20,13 +20,17 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.replay.AppliedEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Adds to a command what only the master knows, such as placements, and journals it. */
+/**
+ * Adds to a command what only the master knows, such as placements, and journals it if it is within
+ * the {@link CatalogLimits}.
+ */
 public final class CommandExecutor {
   private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -36,6 +40,7 @@ public final class CommandExecutor {
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final ReplicaCreator replicaCreator;
+  private final CatalogLimits limits;
 
   public CommandExecutor(
       Term term, NodeMonitor nodes, ReplicaPlacer placer, ReplicaCreator replicaCreator) {
@@ -43,6 +48,7 @@ public final class CommandExecutor {
     this.nodes = nodes;
     this.placer = placer;
     this.replicaCreator = replicaCreator;
+    limits = new CatalogLimits(term, nodes, placer);
   }
 
   /** Finishes the partitions that an earlier master left half created. */
@@ -65,22 +71,54 @@ public final class CommandExecutor {
       term.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
       return;
     }
-    CommandRecord.Builder record = request.toBuilder();
     try {
-      record
-          .setCommand(addDynamicPartitions(command))
-          .addAllPlacements(placePartitions(record.getCommand()));
-      term.checkReplayable(JournalRecord.newBuilder().setCommand(record).build());
+      Command completed = addDynamicPartitions(command);
+      proposeWithinLimits(
+          request.toBuilder()
+              .setCommand(completed)
+              .addAllPlacements(placePartitions(completed))
+              .build(),
+          callback);
     } catch (YardmasterException e) {
-      // Journaled, because an earlier attempt of this request may be in flight, or this master
-      // stale.
-      record
-          .clearCommand()
-          .setRefusal(
-              Outcome.newBuilder()
-                  .setErrorCode(e.getCode().name())
-                  .setErrorMessage(e.getMessage()));
+      proposeRefusal(
+          request,
+          Outcome.newBuilder()
+              .setErrorCode(e.getCode().name())
+              .setErrorMessage(e.getMessage())
+              .build(),
+          callback);
     }
+  }
+
+  private void proposeWithinLimits(CommandRecord record, Consumer<Outcome> callback) {
+    AppliedEntry preview =
+        term.previewRecord(JournalRecord.newBuilder().setCommand(record).build());
+    Outcome expectedOutcome = preview.outcomes().getFirst();
+    if (!Term.isAccepted(expectedOutcome)) {
+      // After the records in flight, replay might accept the command, whose size is unchecked.
+      proposeRefusal(record, expectedOutcome, callback);
+      return;
+    }
+    CatalogLimits.Reservation reservation =
+        limits.reserveCapacity(record.getCommand(), preview.image());
+    proposeRecord(
+        record,
+        outcome -> {
+          limits.releaseReservation(reservation);
+          callback.accept(outcome);
+        });
+  }
+
+  /**
+   * Journaled, because an earlier attempt of the request may be in flight, or this master stale.
+   */
+  private void proposeRefusal(CommandRecord request, Outcome refusal, Consumer<Outcome> callback) {
+    proposeRecord(
+        CommandRecord.newBuilder().setRequestId(request.getRequestId()).setRefusal(refusal).build(),
+        callback);
+  }
+
+  private void proposeRecord(CommandRecord record, Consumer<Outcome> callback) {
     term.propose(
         JournalRecord.newBuilder().setCommand(record),
         outcome -> {

@@ -31,9 +31,6 @@ public final class ReplicaCreator {
   /** How long a round waits for its slowest node once the majorities exist. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  private static final int TARGET_REQUEST_BYTES = 2 << 20;
-  private static final int REPLICA_ID_BYTES = 40;
-
   private final Term term;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
@@ -82,15 +79,9 @@ public final class ReplicaCreator {
           }
         }
       }
-      int replicasPerRequest =
-          Math.ceilDiv(TARGET_REQUEST_BYTES, schema.getSerializedSize() + REPLICA_ID_BYTES);
+      pendingCount = replicasByNode.size();
       replicasByNode.forEach(
-          (nodeId, replicas) -> {
-            for (List<ReplicaDefinition> chunk : Lists.partition(replicas, replicasPerRequest)) {
-              pendingCount++;
-              nodeCommands.createReplicas(nodeId, chunk, this::handleReply);
-            }
-          });
+          (nodeId, replicas) -> nodeCommands.createReplicas(nodeId, replicas, this::handleReply));
       term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
     }
 

@@ -1,16 +1,16 @@
 package io.yardmaster.master.member;
 
+import com.google.common.collect.Iterators;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.AbortTransactionsRequest;
-import io.yardmaster.protocol.CreateReplicasRequest;
-import io.yardmaster.protocol.DropReplicasRequest;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.PublishVersionsRequest;
 import io.yardmaster.protocol.ReplicaDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.ReplicaKey;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Schema;
 import io.yardmaster.protocol.SetCompactionLimitsRequest;
@@ -32,10 +32,10 @@ public final class NodeCommands {
   /** Covers an fsync on a busy node. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration COMPACTION_LIMIT_DELAY = Duration.ofMillis(500);
 
   private final Term term;
+  private final Long2ObjectMap<ReplicaCommandQueue> queuesByNode = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Long2LongMap> unsentLimitsByNode = new Long2ObjectOpenHashMap<>();
 
   public NodeCommands(Term term) {
@@ -66,24 +66,24 @@ public final class NodeCommands {
     return versions.build();
   }
 
+  /** Reads {@code replicas} batch by batch, and skips those whose partition is purged by then. */
   public void createReplicas(
-      long nodeId, List<ReplicaDefinition> replicas, Consumer<Reply> callback) {
-    term.callNode(
-        term.newRequest(nodeId)
-            .setCreateReplicas(CreateReplicasRequest.newBuilder().addAllReplicas(replicas)),
-        CREATE_TIMEOUT,
-        callback);
+      long nodeId, Iterable<ReplicaDefinition> replicas, Consumer<Reply> callback) {
+    getQueue(nodeId)
+        .addCommand(
+            Iterators.filter(
+                replicas.iterator(),
+                replica -> term.getImage().partitions().containsKey(replica.getPartitionId())),
+            (request, batch) -> request.getCreateReplicasBuilder().addAllReplicas(batch),
+            callback);
   }
 
   public void dropReplicas(long nodeId, List<ReplicaInfo> replicas, Consumer<Reply> callback) {
-    DropReplicasRequest.Builder order = DropReplicasRequest.newBuilder();
-    replicas.forEach(
-        replica ->
-            order
-                .addReplicasBuilder()
-                .setTabletId(replica.getTabletId())
-                .setReplicaId(replica.getReplicaId()));
-    term.callNode(term.newRequest(nodeId).setDropReplicas(order), CREATE_TIMEOUT, callback);
+    getQueue(nodeId)
+        .addCommand(
+            Iterators.transform(replicas.iterator(), NodeCommands::toKey),
+            (request, batch) -> request.getDropReplicasBuilder().addAllReplicas(batch),
+            callback);
   }
 
   public void publishVersions(
@@ -126,5 +126,16 @@ public final class NodeCommands {
       order.addLimitsBuilder().setPartitionId(limit.getLongKey()).setVersion(limit.getLongValue());
     }
     term.callNode(term.newRequest(nodeId).setSetCompactionLimits(order), TIMEOUT, _ -> {});
+  }
+
+  private ReplicaCommandQueue getQueue(long nodeId) {
+    return queuesByNode.computeIfAbsent(nodeId, (long _) -> new ReplicaCommandQueue(term, nodeId));
+  }
+
+  private static ReplicaKey toKey(ReplicaInfo replica) {
+    return ReplicaKey.newBuilder()
+        .setTabletId(replica.getTabletId())
+        .setReplicaId(replica.getReplicaId())
+        .build();
   }
 }

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -60,8 +61,13 @@ public final class ReplicaPlacer {
 
   /** Counts the replicas on each node. */
   public static Long2IntOpenHashMap countReplicas(MetadataImage image) {
+    return countReplicas(image.partitions().values());
+  }
+
+  /** Counts the replicas of {@code partitions} on each node. */
+  public static Long2IntOpenHashMap countReplicas(Collection<Partition> partitions) {
     Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
-    for (Partition partition : image.partitions().values()) {
+    for (Partition partition : partitions) {
       for (int slot = 0; slot < partition.layout().getSlotCount(); slot++) {
         counts.addTo(partition.layout().getNodeId(slot), 1);
       }
@@ -69,7 +75,10 @@ public final class ReplicaPlacer {
     return counts;
   }
 
-  /** Returns one placement for each new partition of {@code table}. */
+  /**
+   * Returns one placement for each new partition of {@code table}. The caller adjusts the replica
+   * counts for those that it uses.
+   */
   public List<Placement> placePartitions(Table table, int[] bucketCounts) {
     int replicationFactor = table.definition().getReplicationFactor();
     List<StorageNode> candidates = listCandidates(false);
@@ -84,7 +93,10 @@ public final class ReplicaPlacer {
     }
     NodeRanking ranking =
         new NodeRanking(candidates, node -> getReplicaCount(node.getId()), random);
-    LongSet candidateIds = new LongOpenHashSet(Lists.transform(candidates, StorageNode::getId));
+    LongSet reusableNodeIds = new LongOpenHashSet(Lists.transform(candidates, StorageNode::getId));
+    // Reuse would take a node to its limit while others have room.
+    int maxReusedReplicaCount = term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE) / 2;
+    reusableNodeIds.removeIf((long nodeId) -> getReplicaCount(nodeId) > maxReusedReplicaCount);
     int period = term.getSetting(MasterSettings.PLACEMENT_PERIOD);
     List<PartitionIndex.Entry> existing = table.partitions().getEntries();
     List<Placement> placements =
@@ -99,14 +111,13 @@ public final class ReplicaPlacer {
               : placements.get(placements.size() - period);
       placements.add(
           earlier.getNodeIdsCount() == bucketCount * replicationFactor
-                  && candidateIds.containsAll(earlier.getNodeIdsList())
+                  && reusableNodeIds.containsAll(earlier.getNodeIdsList())
               ? earlier
               : placePartition(
                   ranking,
                   bucketCount,
                   replicationFactor,
                   Math.ceilDiv(bucketCounts.length, period)));
-      placements.getLast().getNodeIdsList().forEach(nodeId -> adjustReplicaCount(nodeId, 1));
     }
     return placements.subList(placements.size() - bucketCounts.length, placements.size());
   }
@@ -174,6 +185,11 @@ public final class ReplicaPlacer {
   public void adjustReplicaCount(long nodeId, int difference) {
     getReplicaCounts().addTo(nodeId, difference);
     lastChangeNanos = term.nanoTime();
+  }
+
+  /** Discards all adjustments, so that the counts are those of the committed image. */
+  public void resetReplicaCounts() {
+    replicaCounts = countReplicas(term.getImage());
   }
 
   /** Corrects the estimates after purges and refused commands, unless they are more recent. */

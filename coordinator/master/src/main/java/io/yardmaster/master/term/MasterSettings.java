@@ -55,6 +55,27 @@ public final class MasterSettings {
           "recycle_bin_retention",
           "1d",
           "Time for which RECOVER can undo a DROP or TRUNCATE. It starts again with each master.");
+  public static final Setting<Integer> MAX_REPLICAS_PER_NODE =
+      Setting.ofInt(
+          "max_replicas_per_node",
+          100_000,
+          1,
+          "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may exceed it.");
+
+  public static final Setting<Long> MAX_CATALOG_BYTES =
+      Setting.ofBytes(
+          "max_catalog_bytes",
+          "256MiB",
+          "Estimated heap for tables, partitions, views and accounts, including recycled ones, beyond which none is added.");
+
+  public static final Setting<Integer> MAX_RECYCLE_BIN_PERCENT =
+      Setting.ofInt(
+          "max_recycle_bin_percent",
+          50,
+          1,
+          100,
+          "Share of max_replicas_per_node or max_catalog_bytes at which the recycle bin is full, and DROP and TRUNCATE need FORCE.");
+
   public static final Setting<Duration> ID_BLOCK_TIMEOUT =
       Setting.ofDuration(
           "silent_coordinator_timeout",
@@ -80,6 +101,9 @@ public final class MasterSettings {
           PLACEMENT_PERIOD,
           DISK_HIGH_WATERMARK_PERCENT,
           RECYCLE_BIN_RETENTION,
+          MAX_REPLICAS_PER_NODE,
+          MAX_CATALOG_BYTES,
+          MAX_RECYCLE_BIN_PERCENT,
           ID_BLOCK_TIMEOUT,
           BOOTSTRAP_FEATURE_LEVEL);
 

@@ -82,9 +82,12 @@ public final class Term {
     journalWriter.propose(record.build(), callback);
   }
 
-  /** Throws {@code INTERNAL_ERROR} if journaling {@code record} would stop the members. */
-  public void checkReplayable(JournalRecord record) {
-    JournalReplay.checkReplayable(getHistory(), record, currentTimeMillis());
+  /**
+   * Returns the result of {@code record} on the committed state, without journaling it. Throws
+   * {@code INTERNAL_ERROR} if the record would stop the members.
+   */
+  public AppliedEntry previewRecord(JournalRecord record) {
+    return JournalReplay.previewRecord(getHistory(), record, currentTimeMillis());
   }
 
   public boolean isJournalOverloaded() {

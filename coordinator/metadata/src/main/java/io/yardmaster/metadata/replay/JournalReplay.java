@@ -83,15 +83,15 @@ public final class JournalReplay {
   }
 
   /**
-   * Throws {@code INTERNAL_ERROR} if replay of {@code record} as the next one would meet a defect,
-   * so that the master fails one statement instead of stopping every member. Changes nothing.
+   * Returns the result of replaying {@code record} as the next one, and changes nothing. Throws
+   * {@code INTERNAL_ERROR} at a defect, so that the master fails one statement instead of stopping
+   * every member.
    */
-  public static void checkReplayable(History history, JournalRecord record, long timeMillis) {
+  public static AppliedEntry previewRecord(History history, JournalRecord record, long timeMillis) {
     try {
-      applyRecord(
-          new MetadataDelta(history, history.image().journalIndex(), timeMillis),
-          /* term= */ 0,
-          record);
+      MetadataDelta delta = new MetadataDelta(history, history.image().journalIndex(), timeMillis);
+      Outcome outcome = applyRecord(delta, /* term= */ 0, record);
+      return new AppliedEntry(delta.toImage(), List.of(outcome));
     } catch (RuntimeException e) {
       YardmasterException exception = YardmasterException.from(e);
       if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
@@ -99,6 +99,7 @@ public final class JournalReplay {
             "Not journaling a record of kind={} that cannot be replayed", record.getKindCase(), e);
         throw exception;
       }
+      return new AppliedEntry(history.image(), List.of(toRejection(history.image(), e)));
     }
   }
 
@@ -156,6 +157,9 @@ public final class JournalReplay {
       case DROP_PARTITIONS -> recycleBin.dropPartitions(command.getDropPartitions());
       case TRUNCATE -> recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
       case RECOVER -> recycleBin.recover(command.getRecover());
+      case PURGE_RECYCLE_BIN -> recycleBin.purgeRecycleBin(command.getPurgeRecycleBin());
+      case DROP_UNUSED_PARTITIONS ->
+          recycleBin.dropUnusedPartitions(command.getDropUnusedPartitions());
       case CHANGE_ACCOUNT -> new AccountReplay(delta).changeAccount(command.getChangeAccount());
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());

@@ -7,11 +7,13 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -21,6 +23,7 @@ import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,8 +71,12 @@ record RecycleReplay(MetadataDelta delta) {
     if (!command.getForce()) {
       requireNoPrecommit(table, entries);
     }
+    Predicate<Partition> isUnused = createUnusedTest();
     for (int index = 0; index < entries.size(); index++) {
       Partition partition = delta.getPartition(entries.get(index).id());
+      if (delta.toImage().supports(Feature.TRUNCATE_KEEPS_UNUSED) && isUnused.test(partition)) {
+        continue;
+      }
       dropPartition(partition, command.getForce());
       new PartitionReplay(delta)
           .createPartition(table.id(), partition.definition(), placements.get(index));
@@ -102,6 +109,37 @@ record RecycleReplay(MetadataDelta delta) {
   void purgeExpired(RecycledObject object) {
     if (object.equals(delta.catalog.recycleBin().get(object.getId()))) {
       purgeObject(object.getKind(), object.getId());
+    }
+  }
+
+  void purgeRecycleBin(Command.PurgeRecycleBin command) {
+    delta.toImage().requireFeature(Feature.PURGE_RECYCLE_BIN, "DROP CATALOG RECYCLE BIN");
+    // Partitions precede tables, and tables databases, because a purge includes the children.
+    List<RecycledObject> objects =
+        delta.catalog.recycleBin().values().stream()
+            .filter(object -> isInScope(object.getKind(), object.getId(), command))
+            .sorted(Comparator.comparing(RecycledObject::getKind).reversed())
+            .toList();
+    require(
+        !objects.isEmpty(),
+        ErrorCode.OBJECT_NOT_FOUND,
+        "The recycle bin has no object of the %s with id=%d",
+        command.getKind(),
+        command.getId());
+    objects.forEach(object -> purgeObject(object.getKind(), object.getId()));
+  }
+
+  void dropUnusedPartitions(Command.DropUnusedPartitions command) {
+    delta.toImage().requireFeature(Feature.DROP_UNUSED_PARTITIONS, "Dropping unused partitions");
+    Predicate<Partition> isUnused = createUnusedTest();
+    for (long partitionId : command.getPartitionIdsList()) {
+      Partition partition = delta.partitions.get(partitionId);
+      if (partition != null
+          && isUnused.test(partition)
+          && !delta.catalog.recycleBin().containsKey(partitionId)
+          && delta.catalog.findTable(partition.tableId()).isPresent()) {
+        dropPartition(partition, /* force= */ true);
+      }
     }
   }
 
@@ -151,17 +189,37 @@ record RecycleReplay(MetadataDelta delta) {
         .partitions()
         .findByName(name)
         .map(entry -> delta.getPartition(entry.id()))
-        .filter(replacement -> !hasLoads(replacement))
+        .filter(createUnusedTest())
         .ifPresent(replacement -> dropPartition(replacement, /* force= */ false));
     new PartitionReplay(delta).linkPartition(partition, name);
   }
 
-  /** A pre-committed load has no version yet, but its commit can no longer be refused (S4). */
-  private boolean hasLoads(Partition partition) {
-    return partition.committedVersion() > Partition.INITIAL_VERSION
-        || delta.transactions.values().stream()
+  /**
+   * Returns a test for partitions that no transaction has used. A pre-committed load has no version
+   * yet, but its commit can no longer be refused (S4).
+   */
+  private Predicate<Partition> createUnusedTest() {
+    Set<Long> writtenPartitionIds =
+        delta.transactions.values().stream()
             .flatMap(transaction -> transaction.getStatus().getPartitionsList().stream())
-            .anyMatch(write -> write.getPartitionId() == partition.id());
+            .map(PartitionWrite::getPartitionId)
+            .collect(Collectors.toSet());
+    return partition ->
+        partition.committedVersion() == Partition.INITIAL_VERSION
+            && !writtenPartitionIds.contains(partition.id());
+  }
+
+  /** Returns whether {@code command} names the object, its table or its database. */
+  private boolean isInScope(RecycledObject.Kind kind, long id, Command.PurgeRecycleBin command) {
+    if (kind == command.getKind()) {
+      return id == command.getId();
+    }
+    return switch (kind) {
+      case PARTITION ->
+          isInScope(RecycledObject.Kind.TABLE, delta.getPartition(id).tableId(), command);
+      case TABLE -> isInScope(RecycledObject.Kind.DATABASE, getTable(id).databaseId(), command);
+      case DATABASE, UNRECOGNIZED -> false;
+    };
   }
 
   private boolean isSelected(RecycledObject object, Command.Recover command) {

@@ -106,6 +106,7 @@ class CatalogReplayTest extends ReplayTestBase {
 
   @Test
   void refusesRecoverThatWouldHidePrecommittedLoad() {
+    loadVisibly("truncated");
     execute(Command.newBuilder().setTruncate(Command.Truncate.newBuilder().setTableId(tableId)), 2);
     long txnId = commit(newCommit("a", 1, 2).setPrecommitTimeoutMillis(1_000)).getTxnId();
 

@@ -3,7 +3,9 @@ package io.yardmaster.statement.command;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.createError;
 
+import com.google.common.base.Ascii;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
@@ -12,6 +14,7 @@ import io.yardmaster.sql.grammar.SqlParser.CreateDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DropDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.DropTableContext;
+import io.yardmaster.sql.grammar.SqlParser.PurgeRecycleBinContext;
 import io.yardmaster.sql.grammar.SqlParser.RecoverDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.RecoverPartitionContext;
 import io.yardmaster.sql.grammar.SqlParser.RecoverTableContext;
@@ -54,6 +57,7 @@ public final class CatalogStatements {
       case TruncateTableContext truncate -> truncateTable(truncate);
       case RecoverDatabaseContext recover -> recoverDatabase(recover);
       case RecoverTableContext recover -> recoverTable(recover);
+      case PurgeRecycleBinContext purge -> purgeRecycleBin(purge);
       default -> recoverPartition((RecoverPartitionContext) statement);
     }
   }
@@ -178,6 +182,29 @@ public final class CatalogStatements {
                         decodeIdentifier(statement.identifier()),
                         statement.recoveryOptions())
                     .setParentId(table.id())));
+  }
+
+  private void purgeRecycleBin(PurgeRecycleBinContext statement) {
+    context.checkGlobalPrivilege(Privilege.ADMIN_PRIV);
+    context.getImage().requireFeature(Feature.PURGE_RECYCLE_BIN, "DROP CATALOG RECYCLE BIN");
+    String columnName = Clauses.decodeNameOrString(statement.nameOrString());
+    Kind kind =
+        switch (Ascii.toLowerCase(columnName)) {
+          case "dbid" -> Kind.DATABASE;
+          case "tableid" -> Kind.TABLE;
+          case "partitionid" -> Kind.PARTITION;
+          default ->
+              throw createError(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "Invalid column '%s': expected DbId, TableId or PartitionId",
+                  columnName);
+        };
+    context.executeCommand(
+        Command.newBuilder()
+            .setPurgeRecycleBin(
+                Command.PurgeRecycleBin.newBuilder()
+                    .setKind(kind)
+                    .setId(Clauses.decodeLong(statement.id))));
   }
 
   private static Command.Recover.Builder decodeRecovery(
