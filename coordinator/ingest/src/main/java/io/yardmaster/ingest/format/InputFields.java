@@ -8,10 +8,25 @@ import java.util.Locale;
  * The fields that a load expects in each row.
  *
  * @param explicit whether the client listed the names; otherwise they are the table's columns
+ * @param targets where each field is stored
+ * @param ignoresDeleteMarker whether the table has a delete marker that the load does not supply
  */
-public record InputFields(List<String> names, boolean explicit) {
+public record InputFields(
+    List<String> names, boolean explicit, List<Target> targets, boolean ignoresDeleteMarker) {
+  /** The kind of column that stores a field, which decides the text of a JSON value. */
+  public enum Target {
+    TEXT_COLUMN,
+    JSON_COLUMN,
+    OTHER
+  }
+
   private static final CharMatcher WORD_SEPARATORS =
       CharMatcher.whitespace().or(CharMatcher.anyOf("_-\""));
+
+  /** Returns whether senders for Doris or StarRocks mark a deleted row with this field. */
+  public static boolean isDeleteMarker(String name) {
+    return name.equalsIgnoreCase("__DORIS_DELETE_SIGN__") || name.equalsIgnoreCase("__op");
+  }
 
   int getCount() {
     return names.size();

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableSet;
+import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
@@ -30,6 +32,7 @@ final class JsonFieldExtractor {
   private static final int MAX_COMPARED_KEY_LENGTH = 256;
   private static final int MIN_SIMILAR_NAME_LENGTH = 4;
   private static final LevenshteinDistance TWO_EDITS = new LevenshteinDistance(2);
+  private static final ImmutableSet<String> DELETE_VALUES = ImmutableSet.of("1", "true", "delete");
 
   private static final class TrieNode {
     final Map<Step, TrieNode> children = new HashMap<>();
@@ -96,8 +99,9 @@ final class JsonFieldExtractor {
       visitChildren(parser, node);
       return;
     }
+    JsonToken token = parser.currentToken();
     String text;
-    if (parser.currentToken().isStructStart()) {
+    if (token.isStructStart()) {
       text = copyStructure(parser);
       if (!node.children.isEmpty()) {
         try (JsonParser copy = JsonRowReader.FACTORY.createParser(text)) {
@@ -106,7 +110,7 @@ final class JsonFieldExtractor {
         }
       }
     } else {
-      text = parser.currentToken() == JsonToken.VALUE_NULL ? null : parser.getText();
+      text = token == JsonToken.VALUE_NULL ? null : parser.getText();
     }
     for (int fieldIndex : node.fieldIndexes) {
       if (row.isPresent(fieldIndex)) {
@@ -118,9 +122,21 @@ final class JsonFieldExtractor {
             "column %s has a value with an unpaired surrogate"
                 .formatted(fields.names().get(fieldIndex));
       }
-      row.setValue(fieldIndex, text == null ? null : Text.of(text));
+      row.setValue(
+          fieldIndex,
+          text == null ? null : Text.of(spellValue(token, text, fields.targets().get(fieldIndex))));
     }
     checkLength(row.getLength());
+  }
+
+  /** As in Doris, a boolean is 1 or 0, which every numeric column and expression can read. */
+  private static String spellValue(JsonToken token, String text, Target target) {
+    if (token.isBoolean() && target == Target.OTHER) {
+      return token == JsonToken.VALUE_TRUE ? "1" : "0";
+    }
+    return token == JsonToken.VALUE_STRING && target == Target.JSON_COLUMN
+        ? JsonText.convertString(text)
+        : text;
   }
 
   private void visitChildren(JsonParser parser, TrieNode node) throws IOException {
@@ -133,12 +149,27 @@ final class JsonFieldExtractor {
           unknownKeys.add(key);
         }
         parser.nextToken();
+        if (child == null && node == root) {
+          checkIgnoredMember(key, parser);
+        }
         visitValue(parser, child);
       }
     } else if (parser.isExpectedStartArrayToken()) {
       for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
         visitValue(parser, node.children.get(new Index(i)));
       }
+    }
+  }
+
+  /** A delete that is loaded as a row would overwrite the stored values with NULL. */
+  private void checkIgnoredMember(String key, JsonParser parser) throws IOException {
+    if (fields.ignoresDeleteMarker()
+        && InputFields.isDeleteMarker(key)
+        && DELETE_VALUES.contains(parser.getText())) {
+      rejectionReason =
+          ("the key %s marks the row as deleted, but the load does not read it; supply"
+                  + " __DORIS_DELETE_SIGN__ with the header hidden_columns or columns")
+              .formatted(key);
     }
   }
 

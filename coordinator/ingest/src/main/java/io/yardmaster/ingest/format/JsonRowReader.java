@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows in one JSON body. It streams, so an outer array can have any size. */
 final class JsonRowReader {
@@ -37,7 +38,8 @@ final class JsonRowReader {
   /** The current line if the body is read by line, otherwise 0. */
   private long currentLineNumber;
 
-  private long rowCount;
+  /** The current line, until all of it is known to be valid JSON. */
+  private @Nullable Text uncheckedLine;
 
   JsonRowReader(Json format, InputFields fields, RowConsumer consumer) {
     if (!format.paths().isEmpty() && format.paths().size() != fields.getCount()) {
@@ -74,15 +76,15 @@ final class JsonRowReader {
   private void readLines(LineReader lines) throws IOException {
     for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
       currentLineNumber = lines.getLineNumber();
-      long previousRowCount = rowCount;
+      uncheckedLine = line;
       try (JsonParser parser = line.createParser(FACTORY)) {
         lines.checkEncoding();
         readDocuments(parser);
       } catch (InvalidRowException e) {
         consumer.rejectRow(currentLineNumber, e.getReason(), line.toString());
       } catch (JsonProcessingException e) {
-        if (rowCount > previousRowCount) {
-          // The line's earlier rows are accepted already, so it cannot be filtered as a whole.
+        if (uncheckedLine == null) {
+          // A later row exceeds a limit, and the line's earlier rows are accepted already.
           throw createSyntaxError(currentLineNumber, e);
         }
         consumer.rejectRow(
@@ -108,6 +110,7 @@ final class JsonRowReader {
 
   private void readDocument(JsonParser parser, List<Step> root) throws IOException {
     if (!followPath(parser, root)) {
+      checkRestOfLine(parser);
       consumer.rejectRow(getLineNumber(parser), "the JSON document has no value at json_root", "");
     }
   }
@@ -145,11 +148,31 @@ final class JsonRowReader {
   private void readRow(JsonParser parser) throws IOException {
     long lineNumber = getLineNumber(parser);
     try {
-      consumer.acceptRow(lineNumber, extractor.extractRow(parser));
+      TextRow row = extractor.extractRow(parser);
+      checkRestOfLine(parser);
+      consumer.acceptRow(lineNumber, row);
     } catch (InvalidRowException e) {
+      checkRestOfLine(parser);
       consumer.rejectRow(lineNumber, e.getReason(), extractor.describeRow());
     }
-    rowCount++;
+  }
+
+  /**
+   * Throws before a malformed line passes on its first row, so that it can be filtered as a whole.
+   * The usual line ends with that row, and is parsed only once.
+   */
+  private void checkRestOfLine(JsonParser parser) throws IOException {
+    Text line = uncheckedLine;
+    if (line != null
+        && (!parser.getParsingContext().inRoot()
+            || parser.currentLocation().getByteOffset() != line.getLength())) {
+      try (JsonParser lookAhead = line.createParser(FACTORY)) {
+        while (lookAhead.nextToken() != null) {
+          lookAhead.skipChildren();
+        }
+      }
+    }
+    uncheckedLine = null;
   }
 
   private long getLineNumber(JsonParser parser) {

@@ -2,15 +2,17 @@ package io.yardmaster.ingest.stream;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.InputFields.Target;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.ingest.stream.ExpressionBinder.Field;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DataType;
@@ -20,7 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,25 +37,40 @@ final class ColumnMapping {
   private final StreamLoadOptions options;
   private final ExpressionBinder binder;
   private final InputFields fields;
-  private final List<DataType> slotTypes = new ArrayList<>();
+  private final List<Field> slots = new ArrayList<>();
   private final Map<String, Integer> slotsByName = new LinkedHashMap<>();
-  private final List<DerivedField> derivedFields = new ArrayList<>();
+  private final List<HeaderExpression> derivedFields = new ArrayList<>();
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<Integer> columnSlots = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
-  private final @Nullable Evaluator whereCondition;
+  private final @Nullable HeaderExpression whereCondition;
+
+  /** The slot of the table's sequence column, or -1. */
+  private final int sequenceSlot;
+
+  /** {@link #sequenceSlot} and the slots that it is derived from. */
+  private final BitSet sequenceSources = new BitSet();
 
   ColumnMapping(Table table, StreamLoadOptions options, ExpressionBinder binder) {
     this.table = table;
     this.options = options;
     this.binder = binder;
     MappingOptions mapping = options.mapping();
-    fields = listFields(table, mapping);
-    fields.names().forEach(this::addInputField);
+    FieldNames fieldNames = FieldNames.of(table, options);
+    Set<String> assignedNames =
+        mapping.columns().stream()
+            .filter(item -> item.expression() != null)
+            .map(item -> toKey(item.name()))
+            .collect(Collectors.toSet());
+    for (String name : fieldNames.names()) {
+      addInputField(name, assignedNames.contains(toKey(name)) ? null : findColumnType(name));
+    }
     for (ColumnItem item : mapping.columns()) {
       String sql = item.expression();
       if (sql != null) {
-        addDerivedField(item.name(), bindExpression("columns", sql));
+        addDerivedField(
+            item.name(),
+            bindExpression("columns", sql, findColumnType(item.name()), options.strict()));
       }
     }
     mapping.deleteCondition().ifPresent(this::addDeleteMarker);
@@ -63,8 +83,14 @@ final class ColumnMapping {
         usedSlots.set(slot);
       }
     }
+    fields = describeFields(fieldNames);
+    sequenceSlot =
+        table.definition().hasSequenceColumnId()
+            ? findSlot(table.definition().getSequenceColumnId())
+            : -1;
+    addSequenceSource(sequenceSlot);
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
-    checkDerivedFieldsUsed();
+    checkUnusedFields();
   }
 
   InputFields getFields() {
@@ -76,19 +102,30 @@ final class ColumnMapping {
     return columns;
   }
 
-  /** Returns the column that takes the field's value unchanged, and so lends it its default. */
-  Optional<ColumnDefinition> findColumnOfField(int fieldIndex) {
+  /** Returns the column whose default replaces the field in a row that lacks it. */
+  Optional<ColumnDefinition> findDefaultSource(int fieldIndex) {
     int index = columnSlots.indexOf(fieldIndex);
-    return index < 0 ? Optional.empty() : Optional.of(columns.get(index));
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(columns.get(index))
+            .filter(column -> fieldIndex != sequenceSlot || column.getDefaultCurrentTimestamp());
   }
 
-  /** Adds rows of input fields to {@code load}. Returns how many the header where removed. */
-  int appendRows(Batch fieldRows, RowSelection selection, Load load) {
-    Vector[] slots = new Vector[fieldRows.getColumnCount() + derivedFields.size()];
-    Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), slots.length, slot -> slots[slot]);
-    for (int slot = 0; slot < slots.length; slot++) {
+  boolean isSequenceSource(int fieldIndex) {
+    return sequenceSources.get(fieldIndex);
+  }
+
+  /**
+   * Adds rows of input fields to {@code load}. Returns how many the header where removed.
+   *
+   * @param unsequencedRows the rows that lack a field for which {@link #isSequenceSource} holds
+   */
+  int appendRows(Batch fieldRows, BitSet unsequencedRows, RowSelection selection, Load load) {
+    Vector[] values = new Vector[fieldRows.getColumnCount() + derivedFields.size()];
+    Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), values.length, slot -> values[slot]);
+    for (int slot = 0; slot < values.length; slot++) {
       int derivedIndex = slot - fieldRows.getColumnCount();
-      slots[slot] =
+      values[slot] =
           derivedIndex < 0
               ? fieldRows.getColumn(slot)
               : derivedFields.get(derivedIndex).evaluateRows(slotRows, selection);
@@ -96,7 +133,7 @@ final class ColumnMapping {
     Batch converted = load.convertRows(slotRows.selectColumns(columnSlots), selection);
     int unselectedCount = 0;
     if (whereCondition != null) {
-      Vector matches = whereCondition.evaluate(slotRows.appendColumns(converted));
+      Vector matches = whereCondition.evaluateRows(slotRows.appendColumns(converted), selection);
       for (int row = 0; row < matches.size(); row++) {
         if (!matches.getBoolean(row) && selection.isSelected(row)) {
           selection.removeRow(row);
@@ -104,48 +141,59 @@ final class ColumnMapping {
         }
       }
     }
+    // NULL is the lowest sequence value, so these rows would silently lose to the stored ones.
+    unsequencedRows.stream()
+        .filter(row -> values[sequenceSlot].isNull(row))
+        .forEach(
+            row ->
+                selection.rejectRow(
+                    row,
+                    "the row lacks the table's sequence column " + slots.get(sequenceSlot).name()));
     load.appendConvertedRows(converted, selection);
     return unselectedCount;
   }
 
-  private static InputFields listFields(Table table, MappingOptions mapping) {
-    List<String> names = new ArrayList<>();
-    for (ColumnItem item : mapping.columns()) {
-      if (item.expression() == null) {
-        names.add(item.name());
+  private InputFields describeFields(FieldNames fieldNames) {
+    List<Target> targets = new ArrayList<>();
+    for (Field field : slots.subList(0, fieldNames.names().size())) {
+      if (Objects.equals(Types.STRING, field.columnType())) {
+        boolean holdsJson = ColumnValues.holdsJson(table.findColumn(field.name()).orElseThrow());
+        targets.add(holdsJson ? Target.JSON_COLUMN : Target.TEXT_COLUMN);
+      } else {
+        targets.add(Target.OTHER);
       }
     }
-    if (!names.isEmpty()) {
-      return new InputFields(names, /* explicit= */ true);
-    }
-    for (ColumnDefinition column : table.definition().getColumnsList()) {
-      if (!column.getHidden()) {
-        names.add(column.getName());
-      }
-    }
-    // Flink names the delete marker for every table, and sends it only to those that have one.
-    for (String name : mapping.hiddenColumns()) {
-      table.findColumn(name).filter(ColumnDefinition::getHidden).ifPresent(_ -> names.add(name));
-    }
-    return new InputFields(names, /* explicit= */ false);
+    boolean ignoresDeleteMarker =
+        table.definition().hasDeleteMarkerColumnId()
+            && findSlot(table.definition().getDeleteMarkerColumnId()) < 0;
+    return new InputFields(fieldNames.names(), fieldNames.explicit(), targets, ignoresDeleteMarker);
   }
 
-  private void addInputField(String name) {
+  private void addSequenceSource(int slot) {
+    if (slot >= 0 && !sequenceSources.get(slot)) {
+      sequenceSources.set(slot);
+      int derivedIndex = slot - fields.names().size();
+      if (derivedIndex >= 0) {
+        derivedFields.get(derivedIndex).getInputSlots().forEach(this::addSequenceSource);
+      }
+    }
+  }
+
+  private void addInputField(String name, @Nullable DataType columnType) {
     if (slotsByName.containsKey(toKey(name)) && table.findColumn(name).isPresent()) {
       throw createError("The header columns lists %s twice".formatted(name));
     }
-    addSlot(name, Types.STRING);
+    addSlot(new Field(name, Types.STRING, columnType));
   }
 
   private void addDerivedField(String name, Expr expression) {
-    derivedFields.add(
-        new DerivedField(name, expression, this::compileExpression, options.strict()));
-    addSlot(name, expression.type());
+    derivedFields.add(compileExpression("column " + name, expression));
+    addSlot(new Field(name, expression.type(), findColumnType(name)));
   }
 
-  private void addSlot(String name, DataType type) {
-    slotsByName.put(toKey(name), slotTypes.size());
-    slotTypes.add(type);
+  private void addSlot(Field field) {
+    slotsByName.put(toKey(field.name()), slots.size());
+    slots.add(field);
   }
 
   private void addDeleteMarker(String sql) {
@@ -154,7 +202,7 @@ final class ColumnMapping {
     }
     addDerivedField(
         getColumnName(table.definition().getDeleteMarkerColumnId()),
-        bindExpression("delete", sql).castTo(Types.BOOLEAN));
+        bindExpression("delete", sql, Types.BOOLEAN, options.strict()).castTo(Types.BOOLEAN));
   }
 
   private void addSequence(String fieldName) {
@@ -174,17 +222,19 @@ final class ColumnMapping {
     slotsByName.put(toKey(columnName), slot);
   }
 
-  /** The condition sees the converted columns, so that it compares numbers and not their text. */
-  private Evaluator compileWhereCondition(String sql) {
+  /** The condition sees the converted columns. A placeholder that it cannot convert is NULL. */
+  private HeaderExpression compileWhereCondition(String sql) {
     for (ColumnDefinition column :
         RowConverter.getWrittenColumns(table.definition(), columns, options.mapping().partial())) {
-      addSlot(column.getName(), column.getColumn().getType());
+      DataType type = column.getColumn().getType();
+      addSlot(new Field(column.getName(), type, type));
     }
-    return compileExpression(bindExpression("where", sql).castTo(Types.BOOLEAN));
+    Expr condition = bindExpression("where", sql, Types.BOOLEAN, /* strict= */ false);
+    return compileExpression("the header where", condition.castTo(Types.BOOLEAN));
   }
 
   /** An unused input field is a placeholder, but an unused derived one is a misspelled column. */
-  private void checkDerivedFieldsUsed() {
+  private void checkUnusedFields() {
     if (columns.isEmpty()) {
       throw createError("The header columns names no column of table '%s'".formatted(table.name()));
     }
@@ -196,21 +246,27 @@ final class ColumnMapping {
               && !usedSlots.get(slot)) {
             throw createError("The header columns assigns to the unknown column " + name);
           }
+          if (slot < fieldCount
+              && !usedSlots.get(slot)
+              && fields.ignoresDeleteMarker()
+              && InputFields.isDeleteMarker(name)) {
+            throw createError(
+                "The header columns lists %1$s, which deletes no row; add __DORIS_DELETE_SIGN__=%1$s"
+                    .formatted(name));
+          }
         });
   }
 
-  private Expr bindExpression(String header, String sql) {
-    List<Integer> slots = List.copyOf(slotsByName.values());
+  private Expr bindExpression(
+      String header, String sql, @Nullable DataType targetType, boolean strict) {
+    List<Integer> visibleSlots = List.copyOf(slotsByName.values());
+    List<Field> visibleFields = visibleSlots.stream().map(slots::get).toList();
     try {
       return binder
-          .bindExpression(
-              sql,
-              List.copyOf(slotsByName.keySet()),
-              Types.select(slotTypes, slots),
-              options.timeZone())
+          .bindExpression(sql, visibleFields, targetType, options.timeZone(), strict)
           .replaceColumns(
               reference -> {
-                int slot = slots.get(reference.index());
+                int slot = visibleSlots.get(reference.index());
                 usedSlots.set(slot);
                 return new Expr.ColumnReference(slot, reference.type());
               });
@@ -220,8 +276,16 @@ final class ColumnMapping {
     }
   }
 
-  private Evaluator compileExpression(Expr expression) {
-    return binder.getCompiler().compile(expression, List.copyOf(slotTypes));
+  private HeaderExpression compileExpression(String description, Expr expression) {
+    return new HeaderExpression(description, expression, slots.stream().map(Field::type).toList());
+  }
+
+  private int findSlot(int columnId) {
+    return slotsByName.getOrDefault(toKey(getColumnName(columnId)), -1);
+  }
+
+  private @Nullable DataType findColumnType(String name) {
+    return table.findColumn(name).map(column -> column.getColumn().getType()).orElse(null);
   }
 
   private String getColumnName(int columnId) {

@@ -1,17 +1,30 @@
 package io.yardmaster.ingest.stream;
 
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.protocol.DataType;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives Stream Load the SQL expressions of its headers without a dependency on the planner. */
 public interface ExpressionBinder {
-  /** Parses and types {@code sql}. The result's column references are indexes into the lists. */
-  Expr bindExpression(
-      String sql, List<String> columnNames, List<DataType> columnTypes, ZoneId timeZone);
+  /**
+   * A value that an expression can name.
+   *
+   * @param columnType of the column that stores the value; null for a placeholder
+   */
+  record Field(String name, DataType type, @Nullable DataType columnType) {}
 
-  /** Returns a compiler that knows every function of a bound expression. */
-  ExpressionCompiler getCompiler();
+  /**
+   * Parses and types {@code sql}. The result's column references are indexes into {@code fields}.
+   *
+   * @param targetType of the column that stores the result; null for a placeholder
+   * @param strict whether a value that cannot be converted is an evaluation error, or gives NULL
+   */
+  Expr bindExpression(
+      String sql,
+      List<Field> fields,
+      @Nullable DataType targetType,
+      ZoneId timeZone,
+      boolean strict);
 }

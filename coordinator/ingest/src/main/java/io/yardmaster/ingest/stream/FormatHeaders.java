@@ -71,12 +71,18 @@ record FormatHeaders(HeaderReader headers) {
         separator,
         lineDelimiter,
         quoting,
-        headers
-            .findFlag("trim_double_quotes")
-            .map(trim -> trim ? QuoteHandling.TRIM : QuoteHandling.KEEP)
-            .orElse(QuoteHandling.REJECT),
+        readQuoteHandling(quoting),
         headers.findInteger("skip_lines", 0).orElse(0),
         headerRowCount);
+  }
+
+  /** Double quotes that remain after {@code enclose:"} has been applied are data. */
+  private QuoteHandling readQuoteHandling(@Nullable Quoting quoting) {
+    boolean areRemoved = quoting != null && quoting.enclose() == '"';
+    return headers
+        .findFlag("trim_double_quotes")
+        .map(trim -> trim && !areRemoved ? QuoteHandling.TRIM : QuoteHandling.KEEP)
+        .orElse(QuoteHandling.REJECT);
   }
 
   private Quoting readQuoting(char enclose) {

@@ -12,22 +12,20 @@ import com.google.common.primitives.Ints;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads typed values from request headers. An invalid value is an error that names its header.
- *
- * @param headers by lower-case name
- */
-record HeaderReader(Map<String, String> headers) {
+/** Reads typed values from request headers. An invalid value is an error that names its header. */
+final class HeaderReader {
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(?:[xX]((?:\\p{XDigit}{2})++)|([tnr\\\\]))");
   private static final int MAX_DELIMITER_LENGTH = 200;
@@ -36,15 +34,34 @@ record HeaderReader(Map<String, String> headers) {
   private static final Splitter NAME_SPLITTER =
       Splitter.on(',').trimResults(CharMatcher.anyOf(" \t`")).omitEmptyStrings();
 
+  private final Map<String, String> headers;
+  private final Set<String> requestedNames = new HashSet<>();
+
+  /** The keys of {@code headers} are in lower case. */
+  HeaderReader(Map<String, String> headers) {
+    this.headers = headers;
+  }
+
+  /** Throws if a header was looked for, and missed because the request spells it with hyphens. */
+  void checkSpelling() {
+    for (String name : headers.keySet()) {
+      String expectedName = name.replace('-', '_');
+      if (requestedNames.contains(expectedName) && !headers.containsKey(expectedName)) {
+        throw createError(name, "the spelling " + expectedName);
+      }
+    }
+  }
+
   /** An empty header counts as absent, as in Doris. */
   Optional<String> findText(String name) {
+    requestedNames.add(name);
     return Optional.ofNullable(Strings.emptyToNull(headers.get(name)));
   }
 
   /** {@code parser} returns null for invalid text. */
   <T> Optional<T> findValue(
       String name, String expectedForm, Function<String, @Nullable T> parser) {
-    String text = Strings.emptyToNull(headers.get(name));
+    String text = findText(name).orElse(null);
     if (text == null) {
       return Optional.empty();
     }

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.stream;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +33,8 @@ record MappingOptions(
           "append", MergeType.APPEND, "delete", MergeType.DELETE, "merge", MergeType.MERGE);
   private static final ImmutableMap<String, Boolean> PARTIAL_BY_UPDATE_MODE =
       ImmutableMap.of("upsert", false, "update_fixed_columns", true);
+  private static final ImmutableList<String> HIDDEN_COLUMNS =
+      ImmutableList.of("__DORIS_DELETE_SIGN__", "__DORIS_SEQUENCE_COL__");
 
   static MappingOptions read(HeaderReader headers) {
     List<ColumnItem> columns =
@@ -49,9 +53,13 @@ record MappingOptions(
     if (partial && columns.stream().allMatch(item -> item.expression() != null)) {
       throw headers.createError("columns", "the fields of the partial update");
     }
+    List<String> hiddenColumns = headers.getNames("hidden_columns");
+    if (!hiddenColumns.stream().map(Ascii::toUpperCase).allMatch(HIDDEN_COLUMNS::contains)) {
+      throw headers.createError("hidden_columns", "names from " + HIDDEN_COLUMNS);
+    }
     return new MappingOptions(
         columns,
-        headers.getNames("hidden_columns"),
+        hiddenColumns,
         headers.findText("where"),
         mergeType == MergeType.DELETE ? Optional.of("true") : deleteCondition,
         headers.getNames("function_column.sequence_col").stream().findFirst(),

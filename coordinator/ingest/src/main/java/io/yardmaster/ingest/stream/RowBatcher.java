@@ -12,6 +12,7 @@ import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ final class RowBatcher implements RowConsumer {
 
   private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
+  private final BitSet unsequencedRows = new BitSet(0);
   private BatchBuilder batch;
   private long batchBytes;
 
@@ -68,6 +70,9 @@ final class RowBatcher implements RowConsumer {
           row.isPresent(field)
               ? row.getValue(field)
               : defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
+      if (!row.isPresent(field) && mapping.isSequenceSource(field)) {
+        unsequencedRows.set(batch.getRowCount());
+      }
       if (value == null) {
         batch.getColumn(field).appendNull();
       } else {
@@ -83,6 +88,7 @@ final class RowBatcher implements RowConsumer {
       batch = new BatchBuilder(fieldTypes, lineNumbers.size());
       batchBytes = 0;
       lineNumbers.clear();
+      unsequencedRows.clear();
       // Virtual threads are not preempted, so a large load would hold up the small ones.
       LockSupport.parkNanos(1);
     }
@@ -114,7 +120,7 @@ final class RowBatcher implements RowConsumer {
             (row, reason) ->
                 report.recordRejection(
                     lineNumbers.getLong(row), reason, () -> describeRow(rows, row)));
-    report.countUnselected(mapping.appendRows(rows, selection, load));
+    report.countUnselected(mapping.appendRows(rows, unsequencedRows, selection, load));
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);
     }
@@ -122,7 +128,7 @@ final class RowBatcher implements RowConsumer {
 
   private Optional<Text> findDefault(int field) {
     return mapping
-        .findColumnOfField(field)
+        .findDefaultSource(field)
         .flatMap(
             column ->
                 Optional.ofNullable(

@@ -3,14 +3,14 @@ package io.yardmaster.ingest.stream;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Doubles;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.TimeZones;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.Compression;
 import io.yardmaster.ingest.format.InputFormat;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /** The headers of one Stream Load, apart from its label. */
 record StreamLoadOptions(
@@ -56,22 +56,22 @@ record StreamLoadOptions(
     }
     boolean twoPhase = headers.isTrue("two_phase_commit");
     FormatHeaders formatHeaders = new FormatHeaders(headers);
-    return new StreamLoadOptions(
-        formatHeaders.readFormat(),
-        formatHeaders.readCompression(),
-        MappingOptions.read(headers),
-        headers.getNames("partitions"),
-        maxFilterRatio,
-        headers.findFlag("strict_mode").orElse(true),
-        headers
-            .findValue(
-                "timezone", "a zone such as Europe/Dublin or +08:00", StreamLoadOptions::parseZone)
-            .orElse(defaultTimeZone),
-        headers
-            .findInteger("timeout", 1)
-            .map(Duration::ofSeconds)
-            .orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
-        twoPhase);
+    StreamLoadOptions options =
+        new StreamLoadOptions(
+            formatHeaders.readFormat(),
+            formatHeaders.readCompression(),
+            MappingOptions.read(headers),
+            headers.getNames("partitions"),
+            maxFilterRatio,
+            headers.findFlag("strict_mode").orElse(true),
+            findTimeZone(headers).orElse(defaultTimeZone),
+            headers
+                .findInteger("timeout", 1)
+                .map(Duration::ofSeconds)
+                .orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
+            twoPhase);
+    headers.checkSpelling();
+    return options;
   }
 
   private static void checkSupported(HeaderReader headers) {
@@ -85,11 +85,14 @@ record StreamLoadOptions(
     headers.checkChoice("partial_update_new_key_behavior", List.of("append"));
   }
 
-  private static @Nullable ZoneId parseZone(String text) {
-    try {
-      return ZoneId.of(text);
-    } catch (DateTimeException _) {
-      return null;
+  /** Doris reads the zone under both names. */
+  private static Optional<ZoneId> findTimeZone(HeaderReader headers) {
+    String expectedForm = "a zone such as Europe/Dublin or +08:00";
+    Optional<ZoneId> zone = headers.findValue("timezone", expectedForm, TimeZones::parseZone);
+    Optional<ZoneId> alias = headers.findValue("time_zone", expectedForm, TimeZones::parseZone);
+    if (zone.isPresent() && alias.isPresent() && !zone.equals(alias)) {
+      throw headers.createError("time_zone", "the same zone as in timezone:" + zone.get());
     }
+    return zone.or(() -> alias);
   }
 }

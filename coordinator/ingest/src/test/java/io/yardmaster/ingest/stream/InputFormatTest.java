@@ -8,6 +8,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.format.TextRow;
 import java.io.ByteArrayInputStream;
@@ -163,7 +164,8 @@ class InputFormatTest {
         .readFormat()
         .readRows(
             format.readCompression().decompressStream(input),
-            new InputFields(List.of("id", "note"), false),
+            new InputFields(
+                List.of("id", "note"), false, List.of(Target.OTHER, Target.TEXT_COLUMN), false),
             consumer);
     return rows.toString();
   }

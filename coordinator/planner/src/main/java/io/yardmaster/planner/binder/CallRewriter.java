@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Rewrites the calls whose arguments are not values: intervals, units and rows. */
-final class CallRewriter {
+public final class CallRewriter {
   private static final Set<String> EXTRACTABLE_UNITS =
       Set.of("microsecond", "second", "minute", "hour", "day", "week", "month", "quarter", "year");
 
@@ -25,7 +25,7 @@ final class CallRewriter {
 
   private CallRewriter() {}
 
-  static Call rewriteCall(Call call) {
+  public static Call rewriteCall(Call call) {
     List<SqlExpression> arguments = call.arguments();
     if (arguments.size() < 2) {
       return call;

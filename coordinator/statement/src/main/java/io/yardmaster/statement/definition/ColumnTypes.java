@@ -12,6 +12,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.ColumnDefinitionOrBuilder;
 import io.yardmaster.planner.expression.SqlTypes;
@@ -120,7 +121,7 @@ public final class ColumnTypes {
           column.getName());
       return Literal.getDefaultInstance();
     }
-    Object value = TextCodec.parseExact(text, type);
+    Object value = ColumnValues.parseText(text, column);
     checkValid(
         value != null
             && (column.getMaxLength() == 0 || text.getBytes(UTF_8).length <= column.getMaxLength()),

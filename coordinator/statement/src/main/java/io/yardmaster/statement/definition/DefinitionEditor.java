@@ -13,6 +13,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
@@ -193,6 +194,8 @@ public final class DefinitionEditor {
             || (current.getMaxLength() > 0 && modified.getMaxLength() >= current.getMaxLength());
     boolean becomesKey = syntax.key != null && index >= table.getKeyColumnCount();
     if (!modified.getColumn().equals(current.getColumn())
+        || (current.getDefaultCurrentTimestamp() && !modified.getDefaultCurrentTimestamp())
+        || (ColumnValues.holdsJson(modified) && !ColumnValues.holdsJson(current))
         || !keepsLength
         || becomesKey
         || modified.getDatetimePrecision() < current.getDatetimePrecision()) {

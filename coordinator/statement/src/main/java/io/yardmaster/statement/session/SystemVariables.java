@@ -14,10 +14,9 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
-import java.time.DateTimeException;
+import io.yardmaster.common.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -197,18 +196,12 @@ public final class SystemVariables {
   }
 
   static String parseTimeZone(String text) {
-    try {
-      // MySQL accepts +8:00, and Doris reads CST as China's time zone.
-      String id =
-          ZoneId.of(
-                  text.replaceFirst("^([+-])(\\d:)", "$10$2"),
-                  Map.of("CST", "Asia/Shanghai", "SYSTEM", "UTC"))
-              .getId();
-      return id.equals("Z") ? "+00:00" : id;
-    } catch (DateTimeException e) {
+    ZoneId zone = TimeZones.parseZone(text);
+    if (zone == null) {
       throw new IllegalArgumentException(
-          "expected an offset such as +08:00 or a name such as Europe/Dublin", e);
+          "expected an offset such as +08:00 or a name such as Europe/Dublin");
     }
+    return zone.getId().equals("Z") ? "+00:00" : zone.getId();
   }
 
   private static String parseSqlMode(String text) {

@@ -15,6 +15,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -174,6 +175,16 @@ public final class InsertStatements {
                 RowConverter.getDefault(
                     column, context.getStartTime(), context.getVariables().getTimeZone()))
             : queries.evaluateConstant(context, SqlLoads.adaptToColumn(value, column));
-    return constant.value() == null ? null : TextCodec.format(constant.value(), constant.type());
+    Object computed = constant.value();
+    if (computed == null || computed instanceof String) {
+      return (String) computed;
+    }
+    Object converted =
+        ColumnValues.convertValue(
+            computed, constant.type(), column, context.getVariables().getTimeZone());
+    // The load rejects a value that does not fit, and names its row.
+    return converted == null
+        ? TextCodec.format(computed, constant.type())
+        : TextCodec.format(converted, type);
   }
 }

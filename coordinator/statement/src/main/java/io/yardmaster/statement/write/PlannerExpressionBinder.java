@@ -2,10 +2,7 @@ package io.yardmaster.statement.write;
 
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 
-import com.google.common.collect.Streams;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCompiler;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.ingest.stream.ExpressionBinder;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.QueryPlanner;
@@ -20,6 +17,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code columns}, {@code where} and {@code delete} headers of a Stream Load. */
@@ -34,19 +32,22 @@ public final class PlannerExpressionBinder implements ExpressionBinder {
 
   @Override
   public Expr bindExpression(
-      String sql, List<String> columnNames, List<DataType> columnTypes, ZoneId timeZone) {
+      String sql,
+      List<Field> fields,
+      @Nullable DataType targetType,
+      ZoneId timeZone,
+      boolean strict) {
     List<NamedColumn> columns =
-        Streams.zip(columnNames.stream(), columnTypes.stream(), NamedColumn::new).toList();
-    return planner.compileExpression(
-        parser.parseExpression(SqlText.tokenize(sql)),
-        columns,
-        Collections.emptyList(),
-        new LoadContext(timeZone, Instant.now()));
-  }
-
-  @Override
-  public ExpressionCompiler getCompiler() {
-    return BuiltInFunctions.COMPILER;
+        fields.stream().map(field -> new NamedColumn(field.name(), field.type())).toList();
+    LoadContext context = new LoadContext(timeZone, Instant.now());
+    Function<SqlExpression, Expr> compiler =
+        part ->
+            FieldTyping.trimFractionZeros(
+                planner.compileExpression(part, columns, Collections.emptyList(), context));
+    SqlExpression typed =
+        new FieldTyping(fields, targetType, compiler)
+            .insertCasts(parser.parseExpression(SqlText.tokenize(sql)));
+    return strict ? StrictChecks.compileWithChecks(typed, compiler) : compiler.apply(typed);
   }
 
   /** A load has a time, but no session and no right to read tables. */

@@ -32,14 +32,24 @@ final class SqlLoads {
   }
 
   /**
-   * Gives a hexadecimal literal, which is a string or a number, the meaning that fits {@code
-   * column}.
+   * Turns a literal or parameter into text, which must fit {@code column} as a field of a file
+   * must. A hexadecimal literal is a string or a number, depending on the column.
    */
   static SqlExpression adaptToColumn(SqlExpression value, ColumnDefinition column) {
-    String typeName = Types.isString(column.getColumn().getType()) ? "char" : "bigint";
-    return value instanceof SqlExpression.HexLiteral
-        ? new SqlExpression.Cast(value, typeName, List.of())
+    boolean isHexNumber =
+        value instanceof SqlExpression.HexLiteral && !Types.isString(column.getColumn().getType());
+    return isLiteral(value)
+        ? new SqlExpression.Cast(value, isHexNumber ? "bigint" : "char", List.of())
         : value;
+  }
+
+  private static boolean isLiteral(SqlExpression value) {
+    return switch (value) {
+      case SqlExpression.Argument _, SqlExpression.HexLiteral _ -> true;
+      case SqlExpression.Call call ->
+          call.name().equals("negative") && call.arguments().stream().allMatch(SqlLoads::isLiteral);
+      default -> false;
+    };
   }
 
   /** Loads batches until {@code source} returns null. A failure before the commit aborts all. */
