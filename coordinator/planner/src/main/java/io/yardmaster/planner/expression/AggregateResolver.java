@@ -59,7 +59,7 @@ public final class AggregateResolver {
     addRule.accept(List.of("count_if"), AggregateResolver::resolveConditionalCount);
     addRule.accept(
         List.of("approx_count_distinct", "ndv"), AggregateResolver::resolveDistinctCount);
-    addRule.accept(List.of("sum"), self -> self.addAggregate(Kind.SUM, self.getNumber()));
+    addRule.accept(List.of("sum"), AggregateResolver::resolveSum);
     addRule.accept(List.of("avg"), AggregateResolver::resolveAverage);
     addRule.accept(List.of("min", "any_value"), self -> self.resolveDirectly(Kind.MIN, 1));
     addRule.accept(List.of("max"), self -> self.resolveDirectly(Kind.MAX, 1));
@@ -108,6 +108,11 @@ public final class AggregateResolver {
   private Expr resolveDirectly(Kind kind, int argumentCount) {
     checkArgumentCount(argumentCount, argumentCount);
     return columnFactory.apply(new AggregateExpression(kind, arguments, false, List.of()));
+  }
+
+  private Expr resolveSum() {
+    Expr value = NumericText.convertOperands(List.of(getOnlyArgument()), functions).getFirst();
+    return addAggregate(Kind.SUM, convertToNumber(value));
   }
 
   /** The sum of BIGINTs, such as timestamps, can overflow although their average cannot. */
@@ -186,7 +191,10 @@ public final class AggregateResolver {
   }
 
   private Expr getNumber() {
-    Expr value = getOnlyArgument();
+    return convertToNumber(getOnlyArgument());
+  }
+
+  private static Expr convertToNumber(Expr value) {
     return Coercions.isExact(value.type()) ? value : convertValue(value, Types.DOUBLE);
   }
 

@@ -93,7 +93,7 @@ public final class Coercions {
   }
 
   /** Converts {@code values} to the type in which MySQL compares them. */
-  public static List<Expr> coerceForComparison(List<Expr> values) {
+  static List<Expr> coerceForComparison(List<Expr> values) {
     return coerceAll(values, findComparisonType(values));
   }
 
@@ -115,35 +115,7 @@ public final class Coercions {
     if (types.stream().anyMatch(SqlTypes::isTime)) {
       return SqlTypes.TIME;
     }
-    DataType numberType = findCommonType(types.stream().filter(Coercions::isNumeric).toList());
-    if (numberType.equals(UNKNOWN)) {
-      return Types.STRING;
-    }
-    // As DOUBLEs, id = '9007199254740993' would also match its neighbours.
-    boolean hasOnlyConstantStrings =
-        values.stream()
-            .allMatch(value -> !Types.isString(value.type()) || Expressions.isConstant(value));
-    if (!isExact(numberType) || !hasOnlyConstantStrings) {
-      return Types.DOUBLE;
-    }
-    List<DataType> textTypes =
-        shapes.stream()
-            .filter(shape -> Types.isString(shape.type()))
-            .map(ValueShape::numberType)
-            .toList();
-    if (!textTypes.stream().allMatch(WIDE_DECIMAL::equals)) {
-      List<DataType> allTypes = Types.concat(textTypes, List.of(numberType));
-      DataType exactType = findCommonType(allTypes);
-      boolean holdsAll =
-          isExact(exactType)
-              && allTypes.stream()
-                  .allMatch(type -> getIntegerDigits(type) <= getIntegerDigits(exactType));
-      return holdsAll ? exactType : Types.DOUBLE;
-    }
-    int integerDigits = Math.max(getIntegerDigits(numberType), getIntegerDigits(WIDE_DECIMAL));
-    return createDecimal(
-        integerDigits,
-        Math.max(numberType.getScale(), Types.MAX_DECIMAL_PRECISION - integerDigits));
+    return types.stream().anyMatch(Coercions::isNumeric) ? Types.DOUBLE : Types.STRING;
   }
 
   /** Converts {@code value} to a DATE if it is one or is spelled like one, else to a DATETIME. */

@@ -51,6 +51,9 @@ public final class ConstantFolder {
     if (original.function().equals("coalesce")) {
       return foldCoalesce(original);
     }
+    if (original.function().equals("case") || original.function().equals("if")) {
+      return foldCase(original);
+    }
     Expr.Call call = Expressions.mapArguments(original, this::fold);
     return switch (call.function()) {
       case Coercions.CHECKED_CAST -> castChecked(call.arguments().getFirst(), call.type());
@@ -68,6 +71,28 @@ public final class ConstantFolder {
               ? evaluateCall(call)
               : ComparisonSimplifier.simplifyCall(call);
     };
+  }
+
+  /** Drops the branches that no row reaches, without folding them. */
+  private Expr foldCase(Expr.Call call) {
+    List<Expr> arguments = new ArrayList<>();
+    Expr fallback = call.arguments().getLast();
+    for (int index = 0; index + 1 < call.arguments().size(); index += 2) {
+      Expr condition = fold(call.arguments().get(index));
+      Expr value = call.arguments().get(index + 1);
+      if (condition.equals(Expressions.TRUE)) {
+        fallback = value;
+        break;
+      }
+      if (!(condition instanceof Constant)) {
+        arguments.add(condition);
+        arguments.add(fold(value));
+      }
+    }
+    arguments.add(fold(fallback));
+    return arguments.size() == 1
+        ? arguments.getFirst()
+        : new Expr.Call(call.function(), call.type(), arguments);
   }
 
   /** Stops at the first value, so the check that follows a conversion costs a constant nothing. */

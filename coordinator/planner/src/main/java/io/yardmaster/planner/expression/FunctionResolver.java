@@ -10,10 +10,8 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /**
  * Turns a call of a SQL function or operator into a typed engine expression. A name is, in this
@@ -24,6 +22,7 @@ public final class FunctionResolver {
 
   private final Slots slots;
   private final TemporalFunctionResolver temporalFunctions;
+  private final ComparisonResolver comparisons = new ComparisonResolver(this);
 
   public FunctionResolver(Slots slots) {
     this.slots = slots;
@@ -46,11 +45,15 @@ public final class FunctionResolver {
           "less_or_equal",
           "greater",
           "greater_or_equal",
-          "null_safe_equal",
-          "greatest",
-          "least" ->
-          OverloadResolver.resolveCall(name, Coercions.coerceForComparison(arguments));
-      case "in" -> resolveInList(checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE));
+          "null_safe_equal" ->
+          comparisons.resolveComparison(name, checkArgumentCount(name, arguments, 2, 2));
+      case "in" ->
+          comparisons.resolveInList(
+              checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE).getFirst(),
+              arguments.subList(1, arguments.size()));
+      case "greatest", "least" -> resolveExtremum(name, arguments);
+      case "add", "subtract", "multiply", "modulo", "negate", "abs", "ceil", "floor" ->
+          OverloadResolver.resolveCall(name, NumericText.convertOperands(arguments, this));
       case "xor" ->
           arguments.stream()
               .reduce((left, right) -> OverloadResolver.resolveCall(name, List.of(left, right)))
@@ -60,11 +63,12 @@ public final class FunctionResolver {
           resolveSimpleCase(checkArgumentCount(name, arguments, 4, Integer.MAX_VALUE));
       case "coalesce" -> resolveConditional(name, arguments);
       case "divide" -> resolveDivision(arguments);
-      case "round" -> resolveRound(checkArgumentCount(name, arguments, 1, 2));
+      case "round" -> resolveRound(convertRoundingOperand(name, arguments));
       case "round half to even" -> resolveWithDigits("round", arguments);
-      case "truncate" -> resolveWithDigits(name, arguments);
+      case "truncate" -> resolveWithDigits(name, convertRoundingOperand(name, arguments));
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
+      case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));
       case "fail if null" -> resolveNullCheck(checkArgumentCount(name, arguments, 3, 3));
       case "statement_utc_timestamp", "session_time_zone", "database", "user", "connection_id" -> {
         checkArgumentCount(name, arguments, 0, 0);
@@ -97,31 +101,18 @@ public final class FunctionResolver {
     };
   }
 
-  /** Strings that no one DECIMAL holds are compared in separate lists, as exactly as by "=". */
-  private Expr resolveInList(List<Expr> arguments) {
-    if (!Coercions.isExact(arguments.getFirst().type())) {
-      return resolveMembership(arguments);
-    }
-    Map<DataType, List<Expr>> listsByType = new LinkedHashMap<>();
-    for (Expr element : arguments.subList(1, arguments.size())) {
-      listsByType
-          .computeIfAbsent(
-              Slots.getShape(element).numberType(), _ -> new ArrayList<>(arguments.subList(0, 1)))
-          .add(element);
-    }
-    return Expressions.createDisjunction(
-        listsByType.values().stream().map(this::resolveMembership).toList());
+  private Expr resolveExtremum(String name, List<Expr> arguments) {
+    boolean hasNumber = Expr.getTypes(arguments).stream().anyMatch(Coercions::isExact);
+    List<Expr> values = hasNumber ? NumericText.convertOperands(arguments, this) : arguments;
+    return OverloadResolver.resolveCall(name, Coercions.coerceForComparison(values));
   }
 
-  /** A string is compared with strings as a string, even in a list that also has other types. */
-  private Expr resolveMembership(List<Expr> arguments) {
-    Expr operand = arguments.getFirst();
-    List<Expr> coerced = Coercions.coerceForComparison(arguments);
-    if (!Types.isString(operand.type()) || Types.isString(coerced.getFirst().type())) {
-      return new Expr.Call("in", Types.BOOLEAN, coerced);
-    }
-    return Expressions.createDisjunction(
-        arguments.stream().skip(1).map(element -> resolveCall("=", operand, element)).toList());
+  /** Converts the first argument if it is text. The optional second is a number of digits. */
+  private List<Expr> convertRoundingOperand(String name, List<Expr> arguments) {
+    checkArgumentCount(name, arguments, 1, 2);
+    return Expressions.concatLists(
+        NumericText.convertOperands(arguments.subList(0, 1), this),
+        arguments.subList(1, arguments.size()));
   }
 
   private Expr resolveSimpleCase(List<Expr> arguments) {
@@ -169,14 +160,28 @@ public final class FunctionResolver {
         convertValue(value, Coercions.isNumeric(value.type()) ? Types.BIGINT : Types.STRING));
   }
 
+  /** The arguments are the condition of the error, its message, and the value without an error. */
+  private Expr resolveCheck(List<Expr> arguments) {
+    Expr value = Coercions.ensureType(arguments.getLast());
+    return resolveCall(
+        "coalesce",
+        createConditionalError(arguments.getFirst(), arguments.get(1), value.type()),
+        value);
+  }
+
   /** The arguments are a value, the condition under which it must not be NULL, and the message. */
   private Expr resolveNullCheck(List<Expr> arguments) {
     Expr value = Coercions.ensureType(arguments.getFirst());
-    Expr error =
-        new Expr.Call(
-            "raise_error", value.type(), List.of(convertValue(arguments.getLast(), Types.STRING)));
     return resolveCall(
-        "coalesce", value, resolveCall("if", arguments.get(1), error, Expressions.UNTYPED_NULL));
+        "coalesce",
+        value,
+        createConditionalError(arguments.get(1), arguments.getLast(), value.type()));
+  }
+
+  /** Returns a NULL of {@code type} that fails the query for a row with {@code condition}. */
+  private Expr createConditionalError(Expr condition, Expr message, DataType type) {
+    Expr error = new Expr.Call("raise_error", type, List.of(convertValue(message, Types.STRING)));
+    return resolveCall("if", condition, error, Expressions.UNTYPED_NULL);
   }
 
   /** A constant number of digits decides the scale of the result. */

@@ -101,6 +101,13 @@ public final class Slots {
     return Expressions.isCallTo(expression, FUNCTION);
   }
 
+  /** Returns whether {@code expression} is a literal, parameter or variable. */
+  static boolean isLiteral(Expr expression) {
+    return expression instanceof Constant
+        || isPlaceholder(expression)
+        || HexLiterals.isHexLiteral(expression);
+  }
+
   static int getIndex(Expr.Call placeholder) {
     Constant index = (Constant) placeholder.arguments().getFirst();
     return ((Long) requireNonNull(index.value())).intValue();
