@@ -64,7 +64,7 @@ def close_exports(cursors):
         cursor.connection.close()
     check_within(
         "disconnects free the memory",
-        lambda: fetch_metric(VOTERS[0], "yardmaster_query_memory_bytes") == 0,
+        lambda: fetch_metric(VOTERS[0], 'yardmaster_admission_used{resource="queries"}') == 0,
     )
 
 

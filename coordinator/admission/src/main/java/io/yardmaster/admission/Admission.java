@@ -89,7 +89,7 @@ public final class Admission {
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
       case CACHE_BUILDS -> new Budget(name, "concurrency", CACHE_BUILD_CONCURRENCY, registry);
-      case MEMORY_INTENSIVE_QUERIES -> new Budget(name, "concurrency", 1, registry);
+      case MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS -> new Budget(name, "concurrency", 1, registry);
       case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);
       case PARSE_TREES -> getMemory(MemoryShare.PARSE_TREES);
       case RETAINED_PARSE_TREES -> getMemory(MemoryShare.RETAINED_PARSE_TREES);
@@ -105,7 +105,7 @@ public final class Admission {
               "query_small_",
               settings.get(AdmissionSettings.SMALL_MAX_QUEUE_DELAY),
               settings.get(AdmissionSettings.SMALL_QUEUE_TIMEOUT));
-      case LARGE_QUERIES, EXPORTS, CACHE_BUILDS, MEMORY_INTENSIVE_QUERIES ->
+      case LARGE_QUERIES, EXPORTS, CACHE_BUILDS, MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS ->
           new AdmissionQueue.Limits(
               maxLength,
               "query_large_",

@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ public final class RequestControl {
   /** Keeps the deadline arithmetic far from overflow. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
+  private final Admission admission;
+  private final String user;
   private final EventLoop clock;
   private final long startNanos;
   private long timeoutNanos;
@@ -32,8 +36,10 @@ public final class RequestControl {
   private volatile boolean cancelled;
   private volatile @Nullable Thread waitingThread;
 
-  public RequestControl(EventLoop clock, Duration timeout) {
-    this.clock = clock;
+  public RequestControl(Admission admission, String user, Duration timeout) {
+    this.admission = admission;
+    this.user = user;
+    this.clock = admission.getClock();
     this.startNanos = clock.nanoTime();
     this.sliceStartNanos = startNanos;
     setTimeout(timeout);
@@ -49,7 +55,34 @@ public final class RequestControl {
     }
   }
 
-  public <T, X extends Throwable> T callAsCurrent(ScopedValue.CallableOp<T, X> action) throws X {
+  /**
+   * Runs {@code call}, which cannot yield or be stopped, on a thread that the operating system
+   * preempts. The current request can then end at its deadline, while the call keeps its permit
+   * until it returns.
+   */
+  public static <T> T callIsolated(Supplier<T> call) {
+    if (!CURRENT.isBound()) {
+      return call.get();
+    }
+    RequestControl control = CURRENT.get();
+    Permit permit = control.awaitPermit(control.requestPermit(ResourceGroup.ISOLATED_CALLS, 1));
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            call, Thread.ofPlatform().name("isolated-call").daemon()::start);
+    control.awaitResult(
+        result.handle(
+            (_, _) -> {
+              permit.close();
+              return permit;
+            }));
+    if (result.isCompletedExceptionally()) {
+      Throwables.throwIfUnchecked(result.exceptionNow());
+    }
+    return result.resultNow();
+  }
+
+  public <T extends @Nullable Object, X extends Throwable> T callAsCurrent(
+      ScopedValue.CallableOp<T, X> action) throws X {
     return ScopedValue.where(CURRENT, this).call(action);
   }
 
@@ -121,6 +154,11 @@ public final class RequestControl {
       throw YardmasterException.from(future.exceptionNow());
     }
     return future.resultNow();
+  }
+
+  /** See {@link AdmissionQueue#requestPermit}. */
+  public Permit requestPermit(ResourceGroup group, long amount) {
+    return admission.getQueue(group).requestPermit(user, amount);
   }
 
   /** Blocks until {@code permit} is granted, and returns it. Closes it if the wait fails. */

@@ -12,6 +12,10 @@ public enum ResourceGroup {
   CACHE_BUILDS,
   /** Queries that need much of {@link MemoryShare#QUERIES}, and so run one at a time. */
   MEMORY_INTENSIVE_QUERIES,
+  /**
+   * Function calls that may take long and cannot yield; see {@link RequestControl#callIsolated}.
+   */
+  ISOLATED_CALLS,
   /** Its permits are bytes of {@link MemoryShare#STATEMENT_TEXT}. */
   STATEMENT_TEXT,
   /** Its permits are bytes of {@link MemoryShare#PARSE_TREES}. */

@@ -147,7 +147,7 @@ class AdmissionQueueTest {
 
   @Test
   void leavesTheQueueWhenTheWaitingRequestIsCancelled() {
-    RequestControl control = new RequestControl(clock, Duration.ofMinutes(1));
+    RequestControl control = new RequestControl(admission, "analyst", Duration.ofMinutes(1));
     control.cancel();
 
     assertThatThrownBy(() -> control.awaitPermit(queue.requestPermit("analyst", 1)))

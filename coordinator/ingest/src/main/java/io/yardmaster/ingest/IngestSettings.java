@@ -21,11 +21,6 @@ public final class IngestSettings {
           "load_precommit_timeout",
           "3d",
           "Time after which a pre-committed two-phase load is aborted, unless its timeout header is longer.");
-  public static final Setting<Long> MAX_LOAD_MEMORY =
-      Setting.ofBytes(
-          "max_load_memory",
-          "0",
-          "Memory for all loads in progress, beyond which loads are refused. 0 is a quarter of the heap.");
   public static final Setting<Duration> MAX_LOAD_QUEUE_DELAY =
       Setting.ofDuration(
           "max_load_queue_delay",
@@ -49,7 +44,6 @@ public final class IngestSettings {
           LOAD_COMMIT_TIMEOUT,
           LOAD_PUBLISH_TIMEOUT,
           LOAD_PRECOMMIT_TIMEOUT,
-          MAX_LOAD_MEMORY,
           MAX_LOAD_QUEUE_DELAY,
           MAX_CONCURRENT_LOAD_GROUPS,
           MAX_AUTOMATIC_PARTITIONS);

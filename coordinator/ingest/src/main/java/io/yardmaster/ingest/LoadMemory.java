@@ -1,5 +1,12 @@
 package io.yardmaster.ingest;
 
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.FairShare;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.TextRow;
 
 /**
@@ -22,7 +29,7 @@ public final class LoadMemory {
   /** Each chunk encodes each column for each tablet, which pays off from about 50 values. */
   private static final long CHUNK_BYTES_PER_ENCODED_COLUMN = 400;
 
-  private static final long FIXED_BYTES = 4 * 1024;
+  static final long FIXED_BYTES = 4 * 1024;
 
   /** Text is in the reader, in the current row and in the batch. */
   private static final int TEXT_COPY_COUNT = 3;
@@ -36,7 +43,45 @@ public final class LoadMemory {
   /** The objects of one column of one tablet's item. */
   private static final long BYTES_PER_ENCODED_COLUMN = 80;
 
-  private final LoadAdmission.Reservation reservation;
+  /** Large loads leave this much of the budget free, for the micro-batches of the same user. */
+  private static final int LARGE_LOAD_HEADROOM_PERCENT = 30;
+
+  private static final long LARGE_LOAD_BYTES = 1 << 20;
+
+  /** Memory that only makes a load faster is never taken from one that needs it. */
+  private static final int SPARE_MEMORY_HEADROOM_PERCENT = 70;
+
+  /** Divides {@link MemoryShare#LOADS} fairly between tables and between users. Thread-safe. */
+  static final class Factory {
+    private final Budget budget;
+
+    // A table stops before its user does, so that the user's other tables still get memory.
+    private final FairShare<Long> tables =
+        new FairShare<>("tableId", /* multipleOfFreeAmount= */ 4);
+    private final FairShare<String> users = new FairShare<>("user", /* multipleOfFreeAmount= */ 9);
+
+    Factory(Admission admission) {
+      budget = admission.getMemory(MemoryShare.LOADS);
+    }
+
+    long getReservedBytes() {
+      return budget.getUsedAmount();
+    }
+
+    LoadMemory createMemory(long tableId, String user, int columnCount) {
+      return new LoadMemory(budget, columnCount, tables.getOwner(tableId), users.getOwner(user));
+    }
+
+    /** The coordinator that has forwarded the rows has applied their user's fair share. */
+    LoadMemory reserveForwardedRows(long tableId, long rowBytes) {
+      LoadMemory memory = new LoadMemory(budget, /* columnCount= */ 0, tables.getOwner(tableId));
+      memory.growTo(estimateGroupedBytes(rowBytes));
+      return memory;
+    }
+  }
+
+  private final Budget budget;
+  private final Reservation reservation;
   private final int columnCount;
   private long decoderBytes;
   private long textBytes;
@@ -47,15 +92,16 @@ public final class LoadMemory {
   private boolean reservesInAdvance = true;
   private long chunkBytes = MIN_CHUNK_BYTES;
 
-  LoadMemory(LoadAdmission.Reservation reservation, int columnCount) {
-    this.reservation = reservation;
+  private LoadMemory(Budget budget, int columnCount, FairShare.Owner... owners) {
+    this.budget = budget;
+    this.reservation = new Reservation(budget, owners);
     this.columnCount = columnCount;
   }
 
   /** Reserves in advance, so that no work is spent on a load that would be refused later. */
   public void expectInput(long byteCount) {
     if (reservesInAdvance) {
-      reservation.growTo(
+      growTo(
           decoderBytes
               + FIXED_BYTES
               + (TEXT_COPY_COUNT + ROW_COPY_COUNT) * Math.min(byteCount, MIN_CHUNK_BYTES));
@@ -107,7 +153,9 @@ public final class LoadMemory {
             DEFAULT_CHUNK_BYTES,
             MAX_CHUNK_BYTES);
     long totalBytes = Math.max(peakBytes, estimateBytes(2 * chunkBytes, MIN_CHUNK_BYTES));
-    if (chunkBytes >= preferredBytes || !reservation.tryGrowFromSpare(totalBytes)) {
+    if (chunkBytes >= preferredBytes
+        || !reservation.tryGrowTo(
+            totalBytes, budget.getLimit() * SPARE_MEMORY_HEADROOM_PERCENT / 100)) {
       return false;
     }
     peakBytes = totalBytes;
@@ -122,14 +170,33 @@ public final class LoadMemory {
     reservation.shrinkTo(estimateTotalBytes());
   }
 
+  void release() {
+    reservation.release();
+  }
+
+  /** Throws {@code LIMIT_EXCEEDED} instead of {@code OVERLOADED} if no retry could succeed. */
+  private void growTo(long totalBytes) {
+    if (totalBytes > budget.getLimit() * (100 - LARGE_LOAD_HEADROOM_PERCENT) / 100) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The load needs requestBytes=%d, too much for max_load_memory=%d. Send fewer partitions in one load, or raise the setting"
+              .formatted(totalBytes, budget.getLimit()));
+    }
+    // Less than the limit is available while other shares hold the shared memory.
+    long availableBytes = budget.getUsedAmount() + budget.getFreeAmount();
+    reservation.growTo(
+        totalBytes,
+        totalBytes > LARGE_LOAD_BYTES ? availableBytes * LARGE_LOAD_HEADROOM_PERCENT / 100 : 0);
+  }
+
   /** Returns the memory of a load that waits for its group. */
-  static long estimateGroupedBytes(long rowBytes) {
+  private static long estimateGroupedBytes(long rowBytes) {
     return FIXED_BYTES + ROW_COPY_COUNT * rowBytes;
   }
 
   private void reserveHeldBytes() {
     peakBytes = Math.max(peakBytes, estimateTotalBytes());
-    reservation.growTo(peakBytes);
+    growTo(peakBytes);
   }
 
   private long estimateTotalBytes() {

@@ -3,7 +3,8 @@ package io.yardmaster.ingest;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
-import io.micrometer.core.instrument.Gauge;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.budget.VersionBudget;
@@ -39,7 +40,8 @@ import java.util.random.RandomGenerator;
 public final class LoadService {
 
   private final TransactionContext context;
-  private final LoadAdmission admission;
+  private final Admission admission;
+  private final LoadMemory.Factory memoryFactory;
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
 
@@ -50,20 +52,21 @@ public final class LoadService {
   private final Multiset<LabelKey> activeLabels = ConcurrentHashMultiset.create();
 
   /** Runs everything on {@code loop}, as a simulation must. */
-  public LoadService(ClusterContext cluster, EventLoop loop, RandomGenerator random) {
-    this(cluster, loop, loop, random);
+  public LoadService(
+      ClusterContext cluster, Admission admission, EventLoop loop, RandomGenerator random) {
+    this(cluster, admission, loop, loop, random);
   }
 
   /** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
   public LoadService(
-      ClusterContext cluster, EventLoop loop, Executor workers, RandomGenerator random) {
+      ClusterContext cluster,
+      Admission admission,
+      EventLoop loop,
+      Executor workers,
+      RandomGenerator random) {
     this.random = new Random(random.nextLong());
-    long maxLoadMemory = cluster.settings().get(IngestSettings.MAX_LOAD_MEMORY);
-    admission =
-        new LoadAdmission(maxLoadMemory > 0 ? maxLoadMemory : Runtime.getRuntime().maxMemory() / 4);
-    Gauge.builder("yardmaster.load.reserved", admission::getReservedBytes)
-        .baseUnit("bytes")
-        .register(cluster.meterRegistry());
+    this.admission = admission;
+    memoryFactory = new LoadMemory.Factory(admission);
     VersionBudget budget = new VersionBudget(cluster, loop);
     context = new TransactionContext(cluster, loop, workers, budget);
     directCommitter = new DirectCommitter(context);
@@ -75,14 +78,20 @@ public final class LoadService {
             cluster, cluster.settings().get(IngestSettings.MAX_AUTOMATIC_PARTITIONS));
   }
 
+  /** Returns the deadline and time slices for reading the input of {@code request}. */
+  public RequestControl createControl(LoadRequest request) {
+    return new RequestControl(admission, request.user(), request.timeout());
+  }
+
   /** Starts a load, which the caller must close. */
   public Load beginLoad(LoadRequest request) {
     Instant now = Instant.ofEpochMilli(context.loop().currentTimeMillis());
     RowConverter converter = new RowConverter(request, now);
     PartitionRouter router = new PartitionRouter(request, converter.getSchema(), partitionCreator);
     LabelKey label = new LabelKey(request.table().databaseId(), request.label());
-    LoadAdmission.Reservation reservation =
-        admission.openReservation(request.table().id(), request.user());
+    LoadMemory memory =
+        memoryFactory.createMemory(
+            request.table().id(), request.user(), converter.getSchema().columns().size());
     activeLabels.add(label);
     long startNanos = context.loop().nanoTime();
     return new Load(
@@ -92,10 +101,10 @@ public final class LoadService {
         router,
         context,
         this::commitBufferedLoad,
-        new LoadMemory(reservation, converter.getSchema().columns().size()),
+        memory,
         (result, failure) -> {
           activeLabels.remove(label);
-          reservation.release();
+          memory.release();
           metrics.recordLoad(context.loop().nanoTime() - startNanos, result, failure);
         });
   }
@@ -124,7 +133,7 @@ public final class LoadService {
   /** Returns the reserved amounts by resource, which are 0 when idle. Call it on the event loop. */
   public Map<String, Long> getReservations() {
     return ImmutableMap.of(
-        "memoryBytes", admission.getReservedBytes(),
+        "memoryBytes", memoryFactory.getReservedBytes(),
         "activeLabels", (long) activeLabels.size(),
         "pendingWrites", context.gate().getPendingWriteCount(),
         "backgroundBytes", context.backgroundBytes().get());
@@ -139,12 +148,10 @@ public final class LoadService {
     return (canShareTransaction ? gatherer : directCommitter).commitLoad(load);
   }
 
-  /** The sender has applied the limit per user, so here each table stands for a user too. */
   private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {
-    long tableId = load.schema().tableId();
-    LoadAdmission.Reservation reservation = admission.openReservation(tableId, "table:" + tableId);
-    reservation.growTo(LoadMemory.estimateGroupedBytes(load.rows().byteCount()));
-    return groupCommitter.commitLoad(load).whenComplete((_, _) -> reservation.release());
+    LoadMemory memory =
+        memoryFactory.reserveForwardedRows(load.schema().tableId(), load.rows().byteCount());
+    return groupCommitter.commitLoad(load).whenComplete((_, _) -> memory.release());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -3,6 +3,7 @@ package io.yardmaster.ingest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.proto.ClusterStatus;
@@ -69,7 +70,9 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               master,
               this);
       contexts.add(context);
-      services.add(new LoadService(context, loop, random));
+      services.add(
+          new LoadService(
+              context, new Admission(settings, context.meterRegistry(), loop), loop, random));
     }
   }
 

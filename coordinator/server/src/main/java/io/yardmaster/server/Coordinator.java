@@ -2,9 +2,12 @@ package io.yardmaster.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
@@ -68,6 +71,7 @@ public final class Coordinator implements AutoCloseable {
               SecuritySettings.ALL,
               ServerSettings.ALL,
               HttpSettings.ALL,
+              AdmissionSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
               PlannerSettings.ALL,
@@ -163,11 +167,16 @@ public final class Coordinator implements AutoCloseable {
   private void serveClients(ClusterContext cluster) {
     SqlTextParser parser = new SqlTextParser();
     QueryPlanner planner = new QueryPlanner(parser, settings, registry);
-    QueryExecutor executor =
-        new DistributedQueryExecutor(cluster, addComponent(new ThreadEventLoop("query-timers")));
+    Admission admission =
+        new Admission(
+            settings,
+            registry,
+            new DeferringEventLoop(addComponent(new ThreadEventLoop("request-timers"))));
+    QueryExecutor executor = new DistributedQueryExecutor(cluster, admission);
     LoadService loads =
         new LoadService(
             cluster,
+            admission,
             addComponent(new ThreadEventLoop("ingest")),
             Thread::startVirtualThread,
             new SecureRandom());

@@ -21,6 +21,7 @@ class ArchitectureTest {
           "engine",
           "storage-node",
           "common",
+          "admission",
           "rpc",
           "consensus",
           "metadata",
@@ -44,17 +45,18 @@ class ArchitectureTest {
       engine,       protocol
       storage-node, protocol engine
       common,       ''
+      admission,    common
       rpc,          common protocol
       consensus,    common rpc
       metadata,     common protocol
       cluster,      common protocol rpc consensus metadata
       master,       common protocol rpc consensus metadata cluster
-      ingest,       common protocol engine rpc consensus metadata cluster
-      sql,          common
-      planner,      common protocol engine sql metadata
-      query,        common protocol engine rpc metadata cluster sql planner
-      statement,    common protocol engine rpc consensus metadata cluster sql planner query ingest
-      server,       common protocol engine rpc consensus metadata cluster sql planner query ingest statement master
+      ingest,       common admission protocol engine rpc consensus metadata cluster
+      sql,          common admission
+      planner,      common admission protocol engine sql metadata
+      query,        common admission protocol engine rpc metadata cluster sql planner
+      statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest
+      server,       common admission protocol engine rpc consensus metadata cluster sql planner query ingest statement master
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));

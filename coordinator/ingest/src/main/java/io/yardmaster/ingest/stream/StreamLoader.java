@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Stopwatch;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -107,10 +108,16 @@ public record StreamLoader(
           return earlierResult.get();
         }
         RowBatcher batcher = new RowBatcher(mapping, load, options, report);
-        readRows(options, mapping.getFields(), batcher, load.getMemory());
-        batcher.finishRows();
-        readMillis = stopwatch.elapsed().toMillis() - beginMillis;
-        return load.commit();
+        return loader
+            .loads
+            .createControl(loadRequest)
+            .callAsCurrent(
+                () -> {
+                  readRows(options, mapping.getFields(), batcher, load.getMemory());
+                  batcher.finishRows();
+                  readMillis = stopwatch.elapsed().toMillis() - beginMillis;
+                  return load.commit();
+                });
       }
     }
 
@@ -125,6 +132,7 @@ public record StreamLoader(
             @Override
             protected void afterRead(int readBytes) {
               if (readBytes > 0) {
+                RequestControl.checkCurrent();
                 byteCount += readBytes;
                 memory.expectInput(request.body().estimateLength());
                 memory.addText(readBytes);

@@ -6,5 +6,7 @@ import io.yardmaster.metadata.MetadataImage;
  * What all stages of one query share.
  *
  * @param deadlineNanos on the dispatcher's clock
+ * @param memoryLimitBytes for each fragment; 0 leaves the limit to the node
  */
-public record DispatchContext(MetadataImage image, long deadlineNanos, ReplicaFailures failures) {}
+public record DispatchContext(
+    MetadataImage image, long deadlineNanos, long memoryLimitBytes, ReplicaFailures failures) {}

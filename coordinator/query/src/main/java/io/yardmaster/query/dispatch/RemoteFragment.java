@@ -271,6 +271,7 @@ final class RemoteFragment {
         .setFragmentId(fragmentId)
         .setPlan(plan)
         .setOutputBufferBytes(bufferBytes)
+        .setMemoryLimitBytes(group.getContext().memoryLimitBytes())
         .setTimeoutMillis(getRemainingMillis());
   }
 

@@ -1,7 +1,8 @@
 package io.yardmaster.query.execution;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
@@ -12,11 +13,14 @@ import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.PlanPrinter;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.query.resource.QueryMemory;
+import io.yardmaster.query.resource.QueryServices;
 import io.yardmaster.rpc.StorageClient;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,15 +32,14 @@ import java.util.random.RandomGenerator;
 public final class DistributedQueryExecutor implements QueryExecutor {
   private final ExecutionServices services;
 
-  /** {@code eventLoop} runs only timers. */
-  public DistributedQueryExecutor(ClusterContext context, EventLoop eventLoop) {
+  public DistributedQueryExecutor(ClusterContext context, Admission admission) {
     this(
         context.settings(),
         context.meterRegistry(),
         context.storageClient(),
         context.health()::isNodeAlive,
         context.metadata()::getImage,
-        eventLoop,
+        admission,
         () -> ThreadLocalRandom.current().nextLong());
   }
 
@@ -46,17 +49,10 @@ public final class DistributedQueryExecutor implements QueryExecutor {
       StorageClient storageClient,
       LongPredicate isNodeAlive,
       Supplier<MetadataImage> newestImage,
-      EventLoop timerLoop,
+      Admission admission,
       RandomGenerator random) {
-    EventLoop eventLoop = new DeferringEventLoop(timerLoop);
-    QueryMemory memory =
-        new QueryMemory(
-            Runtime.getRuntime().maxMemory() / 100 * settings.get(QuerySettings.MEMORY_PERCENT));
-    Gauge.builder("yardmaster.query.memory.bytes", memory::getReservedBytes)
-        .register(meterRegistry);
-    long cacheBytes =
-        Math.min(
-            settings.get(QuerySettings.RESULT_CACHE_BYTES), Runtime.getRuntime().maxMemory() / 8);
+    EventLoop eventLoop = admission.getClock();
+    long cacheBytes = admission.getMemory(MemoryShare.RESULT_CACHE).getLimit();
     services =
         new ExecutionServices(
             eventLoop,
@@ -67,11 +63,14 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 settings.get(QuerySettings.MAX_BROADCAST_BYTES)),
             settings.get(QuerySettings.MAX_GATHER_BYTES),
             settings.get(QuerySettings.RESULT_BUFFER_BYTES),
-            new AdmissionController(settings, meterRegistry, eventLoop),
-            new StageDispatcher(
-                settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
-            BuiltInFunctions.COMPILER,
-            memory,
+            new QueryServices(
+                admission,
+                new QueryMemory(admission),
+                new StageDispatcher(
+                    settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
+                BuiltInFunctions.COMPILER,
+                settings.get(QuerySettings.LARGE_TABLET_COUNT),
+                settings.get(QuerySettings.LARGE_ROW_COUNT)),
             cacheBytes == 0 ? null : new ResultCache(cacheBytes, meterRegistry, eventLoop),
             meterRegistry.counter("yardmaster.query.restarts"));
   }

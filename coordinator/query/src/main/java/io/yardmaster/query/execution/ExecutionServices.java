@@ -2,15 +2,15 @@ package io.yardmaster.query.execution;
 
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
+import io.yardmaster.query.resource.QueryServices;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +22,7 @@ record ExecutionServices(
     DistributionLimits distributionLimits,
     long maxGatherBytes,
     long resultBufferBytes,
-    AdmissionController admission,
-    StageDispatcher dispatcher,
-    ExpressionCompiler compiler,
-    QueryMemory memory,
+    QueryServices shared,
     @Nullable ResultCache resultCache,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {

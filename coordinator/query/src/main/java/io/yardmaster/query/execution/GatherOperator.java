@@ -1,6 +1,5 @@
 package io.yardmaster.query.execution;
 
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.vector.Batch;
@@ -13,18 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a stage when its rows are first needed, and reports how many bytes it has returned. */
 final class GatherOperator implements Operator {
-  private static final int MAX_START_COUNT = 3;
 
   private final List<DataType> types;
   private final Supplier<Operator> stageOpener;
+  private final RetryPolicy retryPolicy;
   private final LongConsumer byteCountListener;
   private @Nullable Operator stage;
   private long byteCount;
 
   GatherOperator(
-      List<DataType> types, Supplier<Operator> stageOpener, LongConsumer byteCountListener) {
+      List<DataType> types,
+      Supplier<Operator> stageOpener,
+      RetryPolicy retryPolicy,
+      LongConsumer byteCountListener) {
     this.types = types;
     this.stageOpener = stageOpener;
+    this.retryPolicy = retryPolicy;
     this.byteCountListener = byteCountListener;
   }
 
@@ -52,14 +55,12 @@ final class GatherOperator implements Operator {
 
   /** A stage that has returned nothing can start again, even if the query has returned rows. */
   private @Nullable Batch readFirstBatch() {
-    for (int startCount = 1; ; startCount++) {
+    while (true) {
       try {
         stage = stageOpener.get(); // A cached stage scans while it opens.
         return stage.readBatch();
       } catch (YardmasterException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE || startCount == MAX_START_COUNT) {
-          throw e;
-        }
+        retryPolicy.awaitStageRetry(e);
         close();
         stage = null;
       }

@@ -9,7 +9,9 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.resource.AttemptResources;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryAttempt implements AutoCloseable {
   private final ExecutionServices services;
   private final PhysicalPlan plan;
-  private final QueryControl control;
+  private final RetryPolicy retryPolicy;
   private final AttemptResources resources;
   private final StageLauncher launcher;
   private final ExecutionProfile profile = new ExecutionProfile();
@@ -28,14 +30,18 @@ final class QueryAttempt implements AutoCloseable {
 
   private final Queue<Batch> bufferedBatches = new ArrayDeque<>(2);
   private @Nullable Operator root;
-  private boolean canRestart = true;
 
-  QueryAttempt(ExecutionServices services, PhysicalPlan plan, QueryContext query) {
+  QueryAttempt(
+      ExecutionServices services,
+      PhysicalPlan plan,
+      AttemptResources resources,
+      @Nullable ResultCache resultCache,
+      RetryPolicy retryPolicy) {
     this.services = services;
     this.plan = plan;
-    this.control = query.control();
-    this.resources = new AttemptResources(services, query);
-    this.launcher = new StageLauncher(resources, query.resultCache(), profile);
+    this.retryPolicy = retryPolicy;
+    this.resources = resources;
+    this.launcher = new StageLauncher(resources, resultCache, retryPolicy, profile);
   }
 
   /**
@@ -51,15 +57,15 @@ final class QueryAttempt implements AutoCloseable {
       byteCount += batch.getRetainedBytes() + batch.getRowCount();
       if (byteCount > services.resultBufferBytes()) {
         resources.createReservation().resize(byteCount);
-        resources.beginStreaming();
-        break;
+        resources.beginStreaming(retryPolicy::awaitMemoryRetry);
+        return;
       }
     }
-    canRestart = false;
+    resources.finishResult();
   }
 
   @Nullable Batch readBatch() {
-    control.checkRunning();
+    resources.getControl().checkRunning();
     return bufferedBatches.isEmpty() ? computeBatch() : bufferedBatches.remove();
   }
 
@@ -122,6 +128,7 @@ final class QueryAttempt implements AutoCloseable {
               new GatherOperator(
                   gather.getTypes(),
                   () -> launcher.openStage(gather),
+                  retryPolicy,
                   byteCount -> checkGatheredBytes(gather, byteCount));
           case PhysicalPlan.TableScan _, PhysicalPlan.Broadcast _, PhysicalPlan.Exchange _ ->
               throw new IllegalArgumentException(
@@ -129,21 +136,16 @@ final class QueryAttempt implements AutoCloseable {
         };
     PlanNodeOperator monitored =
         new PlanNodeOperator(
-            operator, inputs, reservation, this::checkCanContinue, services.clock()::nanoTime);
+            operator, inputs, reservation, resources::checkCanContinue, services.clock()::nanoTime);
     operators.add(monitored);
     profile.addOperator(node, monitored);
     return monitored;
   }
 
-  private void checkCanContinue() {
-    control.checkRunning();
-    if (canRestart) {
-      resources.checkMemoryUsage();
-    }
-  }
-
   private void checkGatheredBytes(PhysicalPlan.Gather gather, long byteCount) {
-    if (byteCount > services.maxGatherBytes() && gather.assumedSmall() != null && canRestart) {
+    if (byteCount > services.maxGatherBytes()
+        && gather.assumedSmall() != null
+        && resources.canRestart()) {
       throw new LargeInputException(gather.assumedSmall());
     }
   }

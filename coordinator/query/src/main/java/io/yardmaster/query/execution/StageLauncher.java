@@ -7,10 +7,14 @@ import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.cache.CachingStageRunner;
+import io.yardmaster.query.cache.ResultCache;
+import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.query.resource.AttemptResources;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,15 +29,20 @@ final class StageLauncher {
 
   private final AttemptResources resources;
   private final @Nullable ResultCache resultCache;
+  private final RetryPolicy retryPolicy;
   private final ExecutionProfile profile;
   private final IdentityHashMap<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows =
       new IdentityHashMap<>(2);
   private long totalBroadcastBytes;
 
   StageLauncher(
-      AttemptResources resources, @Nullable ResultCache resultCache, ExecutionProfile profile) {
+      AttemptResources resources,
+      @Nullable ResultCache resultCache,
+      RetryPolicy retryPolicy,
+      ExecutionProfile profile) {
     this.resources = resources;
     this.resultCache = resultCache;
+    this.retryPolicy = retryPolicy;
     this.profile = profile;
   }
 
@@ -69,7 +78,8 @@ final class StageLauncher {
       int end = Math.min(partitions.size(), start * LIMIT_STEP_GROWTH + 1);
       Stage stage = template.createScanStage(partitions.subList(start, end));
       steps.add(
-          new GatherOperator(template.getTypes(), () -> startProfiled(template, stage), _ -> {}));
+          new GatherOperator(
+              template.getTypes(), () -> startProfiled(template, stage), retryPolicy, _ -> {}));
     }
     return new UnionAllOperator(template.getTypes(), steps);
   }

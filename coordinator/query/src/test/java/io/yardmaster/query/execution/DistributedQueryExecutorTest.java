@@ -10,6 +10,7 @@ import static io.yardmaster.query.testing.TestWarehouse.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
@@ -45,7 +46,7 @@ class DistributedQueryExecutorTest {
           warehouse,
           Settings.DEFAULTS
               .with(QuerySettings.RESULT_BUFFER_BYTES, "1KiB")
-              .with(QuerySettings.RESULT_CACHE_BYTES, "0"));
+              .with(AdmissionSettings.RESULT_CACHE_BYTES, "0"));
 
   @BeforeEach
   void loadRows() {
@@ -267,7 +268,8 @@ class DistributedQueryExecutorTest {
   @Test
   void failsAtTheMemoryLimitAndReleasesItsMemory() {
     ExecutorFixture limited =
-        new ExecutorFixture(warehouse, Settings.DEFAULTS.with(QuerySettings.MEMORY_PERCENT, "1"));
+        new ExecutorFixture(
+            warehouse, Settings.DEFAULTS.with(AdmissionSettings.QUERY_MEMORY_PERCENT, "1"));
     LogicalPlan rows = new LogicalPlan.Sort(scanTable(events), List.of(), 0, OptionalLong.empty());
     LogicalPlan product =
         Stream.of(rows, rows, rows)
@@ -323,13 +325,16 @@ class DistributedQueryExecutorTest {
   }
 
   @Test
-  void answersSmallQueriesWhileLargeOnesFillTheirSlots() {
+  void answersSmallAndCachedQueriesWhileLargeOnesHoldAllTheirPermits() {
     Settings settings =
         Settings.DEFAULTS
             .with(QuerySettings.LARGE_TABLET_COUNT, "20")
-            .with(QuerySettings.LARGE_CONCURRENCY, "1")
-            .with(QuerySettings.MAX_QUEUE_LENGTH, "0");
+            .with(AdmissionSettings.LARGE_CONCURRENCY, "1")
+            .with(AdmissionSettings.MAX_QUEUE_LENGTH, "0");
     ExecutorFixture limited = new ExecutorFixture(warehouse, settings);
+    LogicalPlan cachedPlan = sumWeights(scanTable(events), DAY);
+    limited.runQuery(cachedPlan);
+    limited.runQuery(cachedPlan); // A stage of many partitions is cached once it recurs.
     limited.nodes.setBehaviorOfAll(Behavior.SLOW);
     CompletableFuture<List<String>> largeQuery =
         limited.startReader(limited.openResult(sumWeights(scanTable(events))));
@@ -339,11 +344,34 @@ class DistributedQueryExecutorTest {
         () -> limited.runQuery(scanTable(events)),
         ErrorCode.OVERLOADED,
         "query_large_concurrency=1");
+    assertCorrectResult(limited, cachedPlan);
     assertCorrectResult(
         limited, sumWeights(scanTable(events, compareColumn(DAY, "equal", 3)), HUB));
 
     assertThat(largeQuery).isNotDone();
     assertThat(limited.awaitRows(largeQuery)).hasSize(1);
+  }
+
+  @Test
+  void answersASmallQueryWhosePartitionAQueuedLargeQueryAlsoNeeds() {
+    ExecutorFixture limited =
+        new ExecutorFixture(
+            warehouse,
+            Settings.DEFAULTS
+                .with(QuerySettings.LARGE_TABLET_COUNT, "20")
+                .with(AdmissionSettings.LARGE_CONCURRENCY, "1"));
+    limited.nodes.setBehaviorOfAll(Behavior.SLOW);
+    var _ = limited.startReader(limited.openResult(sumWeights(scanTable(events))));
+    limited.nodes.setBehaviorOfAll(Behavior.HEALTHY);
+    LogicalPlan week = sumWeights(scanTable(events, compareColumn(DAY, "less", 7)), HUB);
+    LogicalPlan day = sumWeights(scanTable(events, compareColumn(DAY, "less", 1)), HUB);
+    CompletableFuture<List<String>> queued = limited.startReader(limited.openResult(week));
+
+    assertThat(limited.startReader(limited.openResult(day))).isCompleted();
+
+    assertThat(queued).isNotDone();
+    assertThat(limited.awaitRows(queued))
+        .isEqualTo(warehouse.computeExpectedRows(week, warehouse.getImage()));
   }
 
   @Test

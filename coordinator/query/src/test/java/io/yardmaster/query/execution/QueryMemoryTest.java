@@ -4,18 +4,16 @@ import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
 import static io.yardmaster.query.testing.TestWarehouse.HUB;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
-import io.yardmaster.engine.EngineException;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
-import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.TestWarehouse;
@@ -34,7 +32,8 @@ class QueryMemoryTest {
   private final TestWarehouse warehouse = new TestWarehouse();
   private final Table events = warehouse.createDailyTable("events");
   private final ExecutorFixture fixture =
-      new ExecutorFixture(warehouse, Settings.DEFAULTS.with(QuerySettings.MEMORY_PERCENT, "2"));
+      new ExecutorFixture(
+          warehouse, Settings.DEFAULTS.with(AdmissionSettings.QUERY_MEMORY_PERCENT, "2"));
   private final List<QueryResult> unreadResults = new ArrayList<>();
 
   @Test
@@ -58,16 +57,16 @@ class QueryMemoryTest {
   }
 
   @Test
-  void distinguishesAFullSharedPoolFromAQueryAboveItsOwnLimit() {
-    QueryMemory memory = new QueryMemory(300);
-    memory.createQueryPool().reserve(200);
+  void failsAQueryAboveItsOwnMemoryLimitWithoutARetry() {
+    warehouse.loadRandomRows(events, 50, new Random(1));
+    QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), false, 2_000_000);
 
-    assertThatExceptionOfType(EngineException.class)
-        .isThrownBy(() -> memory.createQueryPool().reserve(200))
-        .matches(QueryMemory::isCausedByOtherQueries);
-    assertThatExceptionOfType(EngineException.class)
-        .isThrownBy(() -> memory.createQueryPool().reserve(201))
-        .doesNotMatch(QueryMemory::isCausedByOtherQueries);
+    assertThatThrownBy(
+            fixture.executor.execute(sortProduct(), warehouse.getImage(), options)::nextBatch)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.MEMORY_LIMIT)
+        .hasMessageContaining("exec_mem_limit=2000000");
+    assertThat(fixture.getCount("yardmaster.query.restarts")).isZero();
+    fixture.assertNothingLeaked();
   }
 
   @Test
@@ -122,7 +121,7 @@ class QueryMemoryTest {
 
   private QueryResult openResult(LogicalPlan plan, String user) {
     return fixture.executor.execute(
-        plan, warehouse.getImage(), new QueryOptions(user, Duration.ofMinutes(1), false));
+        plan, warehouse.getImage(), new QueryOptions(user, Duration.ofMinutes(1), false, 0));
   }
 
   private void startLargeResult(String user) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -26,7 +28,7 @@ import java.util.function.Predicate;
 /** An executor over fake nodes, on a virtual clock. */
 public final class ExecutorFixture {
   public static final QueryOptions OPTIONS =
-      new QueryOptions("analyst", Duration.ofMinutes(5), true);
+      new QueryOptions("analyst", Duration.ofMinutes(5), true, 0);
 
   public final ManualEventLoop eventLoop = new ManualEventLoop();
   public final MeterRegistry meterRegistry = new SimpleMeterRegistry();
@@ -46,7 +48,7 @@ public final class ExecutorFixture {
             nodes,
             nodeId -> !deadNodeIds.contains(nodeId),
             warehouse::getImage,
-            eventLoop,
+            new Admission(settings, meterRegistry, new DeferringEventLoop(eventLoop)),
             new Random(1));
   }
 
@@ -92,10 +94,8 @@ public final class ExecutorFixture {
 
   public void assertNothingLeaked() {
     assertThat(nodes.getOpenFragmentCount()).as("open fragments").isZero();
-    assertThat(meterRegistry.get("yardmaster.query.memory.bytes").gauge().value())
-        .as("reserved bytes")
-        .isZero();
-    assertThat(meterRegistry.get("yardmaster.query.running").gauges())
+
+    assertThat(meterRegistry.get("yardmaster.admission.used").gauges())
         .allMatch(gauge -> gauge.value() == 0);
   }
 

@@ -16,6 +16,12 @@ final class MetricDescriptions implements MeterFilter {
   private static @Nullable String findDescription(Meter.Id id) {
     return switch (id.getName()) {
       case "process.resident.memory" -> "Resident set size of the process";
+      case "yardmaster.admission.used" -> "Bytes, permits or connections in use, by resource";
+      case "yardmaster.admission.limit" -> "The most bytes, permits or connections, by resource";
+      case "yardmaster.admission.waiting" -> "Requests in the queue, by resource";
+      case "yardmaster.admission.delay" ->
+          "Time that requests have spent in the queue, by resource";
+      case "yardmaster.admission.rejections" -> "Rejections for overload, by resource and reason";
       case "yardmaster.journal.append" ->
           "Time from proposing a journal entry to applying it, on the master";
       case "yardmaster.journal.read.index" -> "Time of a read barrier's round to the leader";
@@ -28,7 +34,6 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.load.duration" -> "Time from the start of a load to its outcome, by status";
       case "yardmaster.load.group.size" -> "Loads in each transaction of small loads";
       case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";
-      case "yardmaster.load.reserved" -> "Memory that loads in progress have reserved";
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
       case "yardmaster.master.report" -> "Time to compare a node's report with the metadata";
       case "yardmaster.master.reported.replicas" -> "Replicas in the compared reports";
@@ -40,9 +45,6 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.query.scan.hedges" -> "Scans sent to other replicas because they were slow";
       case "yardmaster.query.restarts" ->
           "Queries started again, with another plan or without a node";
-      case "yardmaster.query.running" -> "Queries that hold a slot, by class";
-      case "yardmaster.query.waiting" -> "Queries that wait for a slot, by class";
-      case "yardmaster.query.memory.bytes" -> "Memory that running queries have reserved";
       case "yardmaster.query.result_cache.requests" ->
           "Partitions taken from the result cache (hit) or scanned (miss)";
       case "yardmaster.query.result_cache.shared" -> "Waits for the running scan of another query";

@@ -109,7 +109,11 @@ public final class QueryRunner {
   private QueryResult openResult(
       StatementContext context, QueryPlan plan, boolean usesResultCache) {
     QueryOptions options =
-        new QueryOptions(context.getIdentity().user(), context.getRemainingTime(), usesResultCache);
+        new QueryOptions(
+            context.getIdentity().user(),
+            context.getRemainingTime(),
+            usesResultCache,
+            context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
     QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
     context.runOnCancellation(result::cancel);
     return result;

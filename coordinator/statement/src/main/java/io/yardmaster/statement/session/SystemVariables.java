@@ -43,6 +43,8 @@ public final class SystemVariables {
       ofInteger("net_write_timeout", 600, 1, MAX_SECONDS);
   public static final SystemVariable WAIT_TIMEOUT =
       ofInteger("wait_timeout", 28_800, 1, MAX_SECONDS);
+  public static final SystemVariable EXEC_MEM_LIMIT =
+      ofInteger("exec_mem_limit", 1L << 31, 0, Long.MAX_VALUE);
   public static final SystemVariable SQL_SELECT_LIMIT =
       ofInteger("sql_select_limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
   static final SystemVariable QUERY_TIMEOUT = ofInteger("query_timeout", 900, 1, MAX_SECONDS);
@@ -121,7 +123,7 @@ public final class SystemVariables {
           ofFlag("sql_notes", true),
           ofFlag("unique_checks", true),
           ofInteger("batch_size", 4_064, 1, Integer.MAX_VALUE),
-          ofInteger("exec_mem_limit", 1L << 31, 0, Long.MAX_VALUE),
+          EXEC_MEM_LIMIT,
           ofInteger("interactive_timeout", 28_800, 1, MAX_SECONDS),
           ofInteger("net_read_timeout", 30, 1, MAX_SECONDS),
           ofInteger("parallel_fragment_exec_instance_num", 8, 1, Integer.MAX_VALUE),

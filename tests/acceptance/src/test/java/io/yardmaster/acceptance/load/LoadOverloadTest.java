@@ -70,6 +70,6 @@ class LoadOverloadTest {
     assertThat(client.executeSql("SELECT count(*) FROM d." + table).getFirst().values())
         .containsExactly(String.valueOf((SENDER_COUNT - failures.size()) * rowCount));
     assertThat(client.fetchText("/metrics", Duration.ofMinutes(1)))
-        .contains("yardmaster_load_reserved_bytes 0.0");
+        .contains("yardmaster_admission_used{resource=\"loads\"} 0.0");
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
@@ -83,7 +84,15 @@ public final class CoordinatorHost extends Host {
             journal,
             transport,
             context,
-            new LoadService(context, process.createEventLoop(), random),
+            new LoadService(
+                context,
+                new Admission(
+                    context.settings(),
+                    context.meterRegistry(),
+                    process.createEventLoop(),
+                    /* heapBytes= */ 2L << 30),
+                process.createEventLoop(),
+                random),
             new StageDispatcher(
                 settings,
                 meters,

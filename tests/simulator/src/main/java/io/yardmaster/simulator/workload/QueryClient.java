@@ -77,7 +77,10 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
     StageOutput output =
         services
             .dispatcher()
-            .startStage(stage, new DispatchContext(image, deadlineNanos, new ReplicaFailures()));
+            .startStage(
+                stage,
+                new DispatchContext(
+                    image, deadlineNanos, /* memoryLimitBytes= */ 0, new ReplicaFailures()));
     Set<Long> partitionIds =
         table.partitions().getEntries().stream()
             .map(PartitionIndex.Entry::id)

@@ -1,17 +1,16 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.common;
 
-import io.yardmaster.common.EventLoop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Passes timers to another loop in batches, because nearly all timers of queries are cancelled
+ * Passes timers to another loop in batches, because nearly all timers of requests are cancelled
  * within a millisecond, and arming one can wake the loop's thread. Timers still run on time.
  * Thread-safe.
  */
-final class DeferringEventLoop implements EventLoop {
+public final class DeferringEventLoop implements EventLoop {
   private static final Duration DEFERRAL = Duration.ofMillis(10);
 
   private final EventLoop delegate;
@@ -42,7 +41,7 @@ final class DeferringEventLoop implements EventLoop {
     }
   }
 
-  DeferringEventLoop(EventLoop delegate) {
+  public DeferringEventLoop(EventLoop delegate) {
     this.delegate = delegate;
   }
 

@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A result is one byte array, which costs the garbage collector one object.
  */
-final class ResultCache {
+public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int MAX_HISTORY_SIZE = 20_000;
   private static final Duration HISTORY_RETENTION = Duration.ofMinutes(30);
@@ -78,7 +78,7 @@ final class ResultCache {
     }
   }
 
-  ResultCache(long capacityBytes, MeterRegistry meterRegistry, EventLoop clock) {
+  public ResultCache(long capacityBytes, MeterRegistry meterRegistry, EventLoop clock) {
     entries =
         Caffeine.newBuilder()
             .executor(Runnable::run)

@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -11,8 +11,10 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.query.cache.PartitionedStage.Branch;
+import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.StageOutput;
-import io.yardmaster.query.execution.PartitionedStage.Branch;
+import io.yardmaster.query.resource.AttemptResources;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;

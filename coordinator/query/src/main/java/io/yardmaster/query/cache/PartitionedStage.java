@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +13,7 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.pruning.PartitionScan;
 import java.util.List;

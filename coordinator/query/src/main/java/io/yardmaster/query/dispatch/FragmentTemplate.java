@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.dispatch;
 
 import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
@@ -6,8 +6,6 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.dispatch.NodeScan;
-import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanNodes;
 import io.yardmaster.query.pruning.PartitionScan;
@@ -17,7 +15,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** The plan nodes that all fragments of one stage share. Immutable once constructed. */
-final class FragmentTemplate implements Stage.PlanFactory {
+public final class FragmentTemplate implements Stage.PlanFactory {
   private final List<PhysicalPlan> physicalNodes = new ArrayList<>();
   private final List<PlanNode> encodedNodes = new ArrayList<>();
   private final List<Stage> sources = new ArrayList<>();
@@ -26,48 +24,48 @@ final class FragmentTemplate implements Stage.PlanFactory {
   private List<Expr> scanConjuncts = List.of();
 
   /** Encodes {@code root} and what is below it in the same fragment. */
-  FragmentTemplate(
+  public FragmentTemplate(
       PhysicalPlan root, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
     this.broadcastRows = broadcastRows;
     appendNode(root);
   }
 
   /** Returns the operators in the order of the encoded plan, and so of its statistics. */
-  List<PhysicalPlan> getPhysicalNodes() {
+  public List<PhysicalPlan> getPhysicalNodes() {
     return physicalNodes;
   }
 
-  PhysicalPlan getRoot() {
+  public PhysicalPlan getRoot() {
     return physicalNodes.getLast();
   }
 
-  FragmentTemplate withRoot(PhysicalPlan root) {
+  public FragmentTemplate withRoot(PhysicalPlan root) {
     return new FragmentTemplate(root, broadcastRows);
   }
 
-  List<DataType> getTypes() {
+  public List<DataType> getTypes() {
     return getRoot().getTypes();
   }
 
-  List<PartitionScan> getPartitions() {
+  public List<PartitionScan> getPartitions() {
     return partitions;
   }
 
-  boolean hasExchange() {
+  public boolean hasExchange() {
     return !sources.isEmpty();
   }
 
   /** Returns whether the fragment aggregates or limits its rows. */
-  boolean reducesRows() {
+  public boolean reducesRows() {
     return Iterables.any(encodedNodes, node -> node.hasAggregate() || node.hasSort());
   }
 
-  long getEncodedBytes() {
+  public long getEncodedBytes() {
     return encodedNodes.stream().mapToLong(PlanNode::getSerializedSize).sum();
   }
 
   /** Returns the plan nodes with only the predicates that {@code partition} needs. */
-  List<PlanNode> encodeForPartition(PartitionScan partition) {
+  public List<PlanNode> encodeForPartition(PartitionScan partition) {
     if (partition.conjuncts().equals(scanConjuncts)) {
       return encodedNodes;
     }
@@ -85,11 +83,11 @@ final class FragmentTemplate implements Stage.PlanFactory {
   }
 
   /** Returns the stage, which has no exchange, over only some of its partitions. */
-  Stage createScanStage(List<PartitionScan> selectedPartitions) {
+  public Stage createScanStage(List<PartitionScan> selectedPartitions) {
     return new Stage(selectedPartitions, List.of(), Output.getDefaultInstance(), this);
   }
 
-  Stage createStage(Output output) {
+  public Stage createStage(Output output) {
     return new Stage(partitions, sources, output, this);
   }
 

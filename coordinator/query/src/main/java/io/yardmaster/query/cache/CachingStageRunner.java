@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -10,8 +10,10 @@ import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.ProjectOperator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.query.plan.LiftedAggregate;
+import io.yardmaster.query.dispatch.FragmentTemplate;
+import io.yardmaster.query.plan.FilterPullUpAggregate;
 import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.query.resource.AttemptResources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -23,12 +25,12 @@ import java.util.stream.IntStream;
  * Runs one stage without exchanges through the {@link ResultCache}.
  *
  * <p>Each partition is taken from the cache, awaited from a query that is scanning it, or claimed
- * and scanned; either as the exact fragment or as its {@link LiftedAggregate}. A query fulfills its
- * own claims before it waits for others or for its client, so queries cannot wait in a cycle. If a
- * query gives up a claim, those that waited scan the partition themselves: one query's failure or
- * cancellation never fails another.
+ * and scanned; either as the exact fragment or as its {@link FilterPullUpAggregate}. A query
+ * fulfills its own claims before it waits for others or for its client, so queries cannot wait in a
+ * cycle. If a query gives up a claim, those that waited scan the partition themselves: one query's
+ * failure or cancellation never fails another.
  */
-final class CachingStageRunner {
+public final class CachingStageRunner {
   /**
    * A wider stage is cached only if it recurs: its results by partition are far larger than its
    * total.
@@ -43,12 +45,12 @@ final class CachingStageRunner {
   /**
    * Grouping and returning this many more rows of each tablet costs about as much as another call.
    */
-  private static final int LIFTED_ROWS_PER_CALL = 256;
+  private static final int PULLED_UP_ROWS_PER_CALL = 256;
 
-  private static final int MAX_MISSES_BEFORE_LIFTING = 4;
+  private static final int MAX_MISSES_BEFORE_PULL_UP = 4;
 
-  /** Every hit decodes and filters a whole lifted entry. */
-  private static final long MAX_LIFTED_BYTES = 512 << 10;
+  /** Every hit decodes and filters a whole pulled-up entry. */
+  private static final long MAX_PULLED_UP_BYTES = 512 << 10;
 
   private final ResultCache cache;
   private final FragmentTemplate template;
@@ -57,7 +59,8 @@ final class CachingStageRunner {
   private final CacheRequest exact;
   private final IntList missingIndexes = new IntArrayList();
 
-  CachingStageRunner(ResultCache cache, FragmentTemplate template, AttemptResources resources) {
+  public CachingStageRunner(
+      ResultCache cache, FragmentTemplate template, AttemptResources resources) {
     this.cache = cache;
     this.template = template;
     this.partitions = template.getPartitions();
@@ -65,16 +68,16 @@ final class CachingStageRunner {
     this.exact = new CacheRequest(cache, template, resources);
   }
 
-  Operator openStage() {
+  public Operator openStage() {
     if (!isLikelySmall() && !recordOccurrence(exact)) {
       return scanPartitions(partitions);
     }
-    LiftedAggregate lifted = LiftedAggregate.tryLift(template.getRoot());
+    FilterPullUpAggregate pulledUp = FilterPullUpAggregate.tryPullUpFilter(template.getRoot());
     List<Operator> parts = new ArrayList<>(3);
-    if (lifted == null) {
-      computeExactEntries(_ -> false, () -> {});
+    if (pulledUp == null) {
+      computeExactEntries(_ -> false, _ -> false, () -> {});
     } else {
-      parts.add(readLiftedEntries(lifted));
+      parts.add(readPulledUpEntries(pulledUp));
     }
     parts.add(exact.awaitRows(missingIndexes));
     if (!missingIndexes.isEmpty()) {
@@ -104,62 +107,76 @@ final class CachingStageRunner {
   }
 
   /**
-   * Skips each miss that {@code tryLiftedEntry} accepts, and runs {@code liftedScan} during its own
-   * scan.
+   * Skips each miss that {@code tryFindPulledUp} or {@code tryClaimPulledUp} accepts, and runs
+   * {@code pulled-upScan} during its own scan.
    */
-  private void computeExactEntries(IntPredicate tryLiftedEntry, Runnable liftedScan) {
+  private void computeExactEntries(
+      IntPredicate tryFindPulledUp, IntPredicate tryClaimPulledUp, Runnable pulledUpScan) {
+    IntPredicate tryFind = index -> exact.tryFind(index) || tryFindPulledUp.test(index);
     try (exact) {
+      IntList misses = new IntArrayList();
+      List<PartitionScan> scans = new ArrayList<>();
       for (int index = 0; index < partitions.size(); index++) {
-        if (!exact.tryFind(index) && !tryLiftedEntry.test(index) && !exact.tryClaim(index)) {
+        if (!tryFind.test(index)) {
+          misses.add(index);
+          scans.add(partitions.get(index));
+        }
+      }
+      // Before the claims, so that no query waits for one that is itself in a queue.
+      resources.admitScans(scans);
+      for (int index : misses) {
+        if (!tryFind.test(index) && !tryClaimPulledUp.test(index) && !exact.tryClaim(index)) {
           missingIndexes.add(index);
         }
       }
       exact.startScan();
-      liftedScan.run();
+      pulledUpScan.run();
       exact.finishScan();
     }
   }
 
-  private Operator readLiftedEntries(LiftedAggregate lifted) {
-    CacheRequest request = new CacheRequest(cache, template.withRoot(lifted.plan()), resources);
+  private Operator readPulledUpEntries(FilterPullUpAggregate pulledUp) {
+    CacheRequest request = new CacheRequest(cache, template.withRoot(pulledUp.plan()), resources);
     // A query that never repeats would pay for all values of its filter, and serve no other.
     boolean recurs = recordOccurrence(request);
     try (request) {
       computeExactEntries(
-          index ->
-              request.tryFind(index)
-                  || (recurs && isLiftingWorthwhile(request, index) && request.tryClaim(index)),
-          () -> scanLifted(request));
+          request::tryFind,
+          index -> recurs && shouldPullUpFilter(request, index) && request.tryClaim(index),
+          () -> scanPulledUp(request));
     }
     Operator rows = request.awaitRows(missingIndexes);
     List<DataType> types = rows.getTypes();
     List<Expr> originalColumns =
-        IntStream.range(lifted.liftedColumnCount(), types.size())
+        IntStream.range(pulledUp.pulledUpColumnCount(), types.size())
             .<Expr>mapToObj(column -> new Expr.ColumnReference(column, types.get(column)))
             .toList();
     ExpressionCompiler compiler = resources.getCompiler();
     return new ProjectOperator(
-        new FilterOperator(rows, compiler.compileFilter(lifted.predicate(), types)),
+        new FilterOperator(rows, compiler.compileFilter(pulledUp.predicate(), types)),
         originalColumns,
         compiler);
   }
 
-  /** Lifts once the exact scans of this version have cost about as much as the lifted one adds. */
-  private boolean isLiftingWorthwhile(CacheRequest request, int index) {
+  /**
+   * Pulls the filter up once the exact scans of this version have cost about as much as the
+   * pulled-up one adds.
+   */
+  private boolean shouldPullUpFilter(CacheRequest request, int index) {
     PartitionScan partition = partitions.get(index);
     long requiredMissCount =
         Math.min(
-            MAX_MISSES_BEFORE_LIFTING, partition.estimateRowsPerTablet() / LIFTED_ROWS_PER_CALL);
+            MAX_MISSES_BEFORE_PULL_UP, partition.estimateRowsPerTablet() / PULLED_UP_ROWS_PER_CALL);
     return requiredMissCount == 0
         || cache.countMiss(request.getKey(index), partition.partition().visibleVersion())
             > requiredMissCount;
   }
 
-  private static void scanLifted(CacheRequest request) {
+  private static void scanPulledUp(CacheRequest request) {
     try {
       request.startScan();
       request.finishScan();
-      request.markLargeResultsUncacheable(MAX_LIFTED_BYTES);
+      request.markLargeResultsUncacheable(MAX_PULLED_UP_BYTES);
     } catch (EngineException | YardmasterException e) {
       // Rows that the query does not ask for may overflow or fill the memory, which is no error.
       if (e instanceof YardmasterException failure

@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;

@@ -19,31 +19,31 @@ import org.jspecify.annotations.Nullable;
  * A fragment that groups by the columns which the original one compares with constants. Its result
  * serves every value of those constants, so it is cached once for all viewers of a dashboard.
  *
- * @param plan returns the lifted columns, followed by the original fragment's columns
+ * @param plan returns the pulledUp columns, followed by the original fragment's columns
  * @param predicate selects the original fragment's rows from those of {@code plan}
  */
-public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr predicate) {
-  /** An operator tree, and the indexes at which it returns the lifted columns. */
+public record FilterPullUpAggregate(PhysicalPlan plan, int pulledUpColumnCount, Expr predicate) {
+  /** An operator tree, and the indexes at which it returns the pulled-up columns. */
   private record WidenedPlan(PhysicalPlan plan, LogicalPlan logical, List<Integer> columns) {}
 
   /**
    * Returns null unless {@code root} is an aggregate with groups over filters, projections and a
    * scan of all buckets with an equality on which nodes do not seek.
    */
-  public static @Nullable LiftedAggregate tryLift(PhysicalPlan root) {
+  public static @Nullable FilterPullUpAggregate tryPullUpFilter(PhysicalPlan root) {
     if (!(root instanceof Operation(LogicalPlan.Aggregate aggregate, List<PhysicalPlan> inputs))
         || aggregate.groupColumns().isEmpty()) {
       return null;
     }
     TableScan scan = findScan(inputs.getFirst());
-    List<Expr.Call> equalities = scan == null ? List.of() : listLiftableEqualities(scan);
+    List<Expr.Call> equalities = scan == null ? List.of() : listPullUpCandidates(scan);
     if (equalities.isEmpty()) {
       return null;
     }
     WidenedPlan input = propagateColumns(inputs.getFirst(), equalities);
     List<Integer> groupColumns =
         ImmutableList.copyOf(Iterables.concat(input.columns(), aggregate.groupColumns()));
-    LogicalPlan lifted =
+    LogicalPlan pulledUp =
         new LogicalPlan.Aggregate(
             input.logical(), groupColumns, aggregate.calls(), aggregate.estimatedRowCount());
     List<Expr> conditions = new ArrayList<>();
@@ -51,8 +51,8 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
       conditions.add(
           equality.replaceColumns(column -> new ColumnReference(conditions.size(), column.type())));
     }
-    return new LiftedAggregate(
-        new Operation(lifted, List.of(input.plan())),
+    return new FilterPullUpAggregate(
+        new Operation(pulledUp, List.of(input.plan())),
         equalities.size(),
         new Expr.Call("and", Types.BOOLEAN, conditions));
   }
@@ -65,8 +65,8 @@ public record LiftedAggregate(PhysicalPlan plan, int liftedColumnCount, Expr pre
     return node instanceof TableScan scan ? scan : null;
   }
 
-  /** An equality that prunes buckets or is part of a key prefix saves more than lifting would. */
-  private static List<Expr.Call> listLiftableEqualities(TableScan scan) {
+  /** An equality that prunes buckets or is part of a key prefix saves more than a pull-up would. */
+  private static List<Expr.Call> listPullUpCandidates(TableScan scan) {
     if (scan.partitions().stream().anyMatch(PartitionScan::hasPrunedBuckets)) {
       return List.of();
     }

@@ -1,5 +1,6 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.resource;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.vector.Batch;
@@ -16,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class StageReader implements Operator {
   private final StageOutput output;
   private final List<DataType> types;
-  private final QueryControl control;
+  private final RequestControl control;
   private final MemoryReservation memory;
   private Iterator<ColumnBatch> batches = Collections.emptyIterator();
 
   StageReader(
-      StageOutput output, List<DataType> types, QueryControl control, MemoryReservation memory) {
+      StageOutput output, List<DataType> types, RequestControl control, MemoryReservation memory) {
     this.output = output;
     this.types = types;
     this.control = control;

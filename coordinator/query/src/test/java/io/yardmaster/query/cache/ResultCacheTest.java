@@ -1,4 +1,4 @@
-package io.yardmaster.query.execution;
+package io.yardmaster.query.cache;
 
 import static io.yardmaster.query.testing.Plans.compareColumn;
 import static io.yardmaster.query.testing.Plans.joinOnHub;
@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
@@ -20,7 +21,6 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
-import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.Plans;
@@ -199,10 +199,10 @@ class ResultCacheTest {
   @Test
   void isBypassedBySessionOptionOrSetting() {
     runAndCountScannedTablets(dashboard);
-    QueryOptions uncached = new QueryOptions("analyst", Duration.ofMinutes(1), false);
+    QueryOptions uncached = new QueryOptions("analyst", Duration.ofMinutes(1), false, 0);
     ExecutorFixture disabled =
         new ExecutorFixture(
-            warehouse, Settings.DEFAULTS.with(QuerySettings.RESULT_CACHE_BYTES, "0"));
+            warehouse, Settings.DEFAULTS.with(AdmissionSettings.RESULT_CACHE_BYTES, "0"));
     disabled.runQuery(dashboard);
     disabled.nodes.takeExecuteRequests();
 

@@ -1,0 +1,83 @@
+package io.yardmaster.query.resource;
+
+import com.google.common.collect.Iterables;
+import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.pruning.PartitionScan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the resource group of one attempt from the scans that it sends to storage nodes. What the
+ * result cache answers is never sent, and so does not count.
+ */
+final class ScanClassifier {
+  /** Scanning this many rows takes a node about 5 ms. */
+  private static final long MAX_POINT_QUERY_ROW_COUNT = 100_000;
+
+  private static final long MIN_EXPORT_ROW_COUNT = 100_000;
+
+  private final PhysicalPlan plan;
+  private final int largeTabletCount;
+  private final long largeRowCount;
+  private int sentTabletCount;
+  private long sentRowCount;
+
+  ScanClassifier(PhysicalPlan plan, int largeTabletCount, long largeRowCount) {
+    this.plan = plan;
+    this.largeTabletCount = largeTabletCount;
+    this.largeRowCount = largeRowCount;
+  }
+
+  /** Returns the group for {@code scans} and those sent before, or null for a point query. */
+  @Nullable ResourceGroup classifyScans(List<PartitionScan> scans) {
+    int tabletCount = sentTabletCount + PartitionScan.countTablets(scans);
+    long rowCount = sentRowCount + PartitionScan.estimateRowCount(scans);
+    boolean isSmallScan = tabletCount <= 1 && rowCount <= MAX_POINT_QUERY_ROW_COUNT;
+    if (isSmallScan || (tabletCount == 1 && hasEquality(scans.getFirst()))) {
+      boolean readsFewRows = isSmallScan || scans.getFirst().hasPrunedBuckets();
+      return readsFewRows && !hasJoin(plan) ? null : ResourceGroup.SMALL_QUERIES;
+    }
+    if (isExport(plan)) {
+      return ResourceGroup.EXPORTS;
+    }
+    return tabletCount > largeTabletCount || rowCount > largeRowCount
+        ? ResourceGroup.LARGE_QUERIES
+        : ResourceGroup.SMALL_QUERIES;
+  }
+
+  void addSentScans(List<PartitionScan> scans) {
+    sentTabletCount += PartitionScan.countTablets(scans);
+    sentRowCount += PartitionScan.estimateRowCount(scans);
+  }
+
+  /**
+   * Returns whether {@code plan} is certain to return many rows, which costs far more than scanning
+   * them.
+   */
+  private static boolean isExport(PhysicalPlan plan) {
+    return switch (plan) {
+      case PhysicalPlan.Gather gather -> isExport(gather.input());
+      case PhysicalPlan.Operation(LogicalPlan.Project _, List<PhysicalPlan> inputs) ->
+          isExport(inputs.getFirst());
+      case PhysicalPlan.TableScan scan ->
+          PartitionScan.estimateRowCount(scan.partitions()) >= MIN_EXPORT_ROW_COUNT
+              && scan.getConjuncts().isEmpty();
+      default -> false;
+    };
+  }
+
+  /** A join can multiply few rows into any number. */
+  private static boolean hasJoin(PhysicalPlan plan) {
+    return plan instanceof PhysicalPlan.Operation(LogicalPlan.Join _, _)
+        || Iterables.any(plan.getInputs(), ScanClassifier::hasJoin);
+  }
+
+  private static boolean hasEquality(PartitionScan scan) {
+    return scan.conjuncts().stream()
+        .anyMatch(
+            conjunct -> conjunct instanceof Expr.Call call && call.function().equals("equal"));
+  }
+}
