@@ -254,6 +254,7 @@ clusterStatement
   | 'ALTER' 'SYSTEM' 'TRANSFER' 'MASTER' ('TO' STRING_LITERAL)?                  #transferMaster
   | 'ALTER' 'SYSTEM' 'SET' 'FEATURE' 'LEVEL' INTEGER_LITERAL                     #setFeatureLevel
   | 'ADMIN' 'REPAIR' 'TABLE' qualifiedName                                       #repairTable
+  | 'ADMIN' 'DISCARD' 'LOST' 'ROWS' 'OF' 'TRANSACTION' INTEGER_LITERAL           #discardLostRows
   ;
 
 checkTableStatement: 'ADMIN' 'CHECK' 'TABLE' qualifiedName partitionSelection?;

@@ -28,6 +28,7 @@ import io.yardmaster.master.repair.ReportReconciler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publisher;
 import io.yardmaster.master.transaction.TransactionManager;
+import io.yardmaster.master.transaction.TransactionMonitor;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -62,6 +63,7 @@ final class ActiveMaster {
         new TransactionManager(
             term,
             new Publisher(term, nodes, repairs, nodeCommands, compaction),
+            new TransactionMonitor(term, nodes, repairs, nodeCommands),
             repairs,
             nodeCommands);
     commands =
@@ -150,6 +152,9 @@ final class ActiveMaster {
       case HOLD_COMMITS_TABLE_ID ->
           transactions.holdCommits(request.getHoldCommitsTableId(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
+      case DISCARD_LOST_ROWS_TXN_ID ->
+          transactions.discardLostRows(
+              request.getDiscardLostRowsTxnId(), onSuccess, reply::completeExceptionally);
       case REPAIR_TABLE_ID -> {
         repairs.checkTable(request.getRepairTableId());
         onSuccess.run();

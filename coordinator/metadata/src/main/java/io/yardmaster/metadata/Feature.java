@@ -5,6 +5,20 @@ package io.yardmaster.metadata;
  * the sender and replay use it only if {@link MetadataImage#supports} allows it (S14).
  */
 public enum Feature {
+  /**
+   * Dropping or replacing a partition without FORCE is refused while it has a pre-committed load.
+   */
+  DROP_REFUSES_PRECOMMIT(2),
+
+  /** A replica change lists the staged rowsets that the master observed. */
+  OBSERVED_STAGED_ROWSETS(2),
+
+  /** Replicas with a version that the journal never committed are journaled. */
+  DIVERGED_REPLICAS(2),
+
+  /** An operator can let a committed transaction become visible without its lost rowsets. */
+  DISCARD_LOST_ROWS(2),
+
   /** The command {@code PurgeRecycleBin}. */
   PURGE_RECYCLE_BIN(2),
 

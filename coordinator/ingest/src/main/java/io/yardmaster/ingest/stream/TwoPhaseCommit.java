@@ -2,6 +2,8 @@ package io.yardmaster.ingest.stream;
 
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MasterClient;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -48,7 +50,17 @@ public final class TwoPhaseCommit {
                                     true,
                                     txnId,
                                     outcome,
-                                    visible ? TransactionState.VISIBLE : status.getState())));
+                                    visible ? TransactionState.VISIBLE : status.getState())))
+        .exceptionally(TwoPhaseCommit::describeRefusal);
+  }
+
+  /** Returns the result of a commit that the master refused. Throws any other {@code failure}. */
+  private static Result describeRefusal(Throwable failure) {
+    YardmasterException exception = YardmasterException.from(failure);
+    if (exception.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+      throw exception;
+    }
+    return new Result(false, exception.getMessage(), TransactionState.PRECOMMITTED);
   }
 
   public CompletableFuture<Result> abortTransaction(TransactionStatus before, String user) {

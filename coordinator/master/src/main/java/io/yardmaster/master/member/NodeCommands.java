@@ -2,6 +2,7 @@ package io.yardmaster.master.member;
 
 import com.google.common.collect.Iterators;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -14,6 +15,7 @@ import io.yardmaster.protocol.ReplicaKey;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Schema;
 import io.yardmaster.protocol.SetCompactionLimitsRequest;
+import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -64,6 +66,13 @@ public final class NodeCommands {
           .setVersion(write.getVersion());
     }
     return versions.build();
+  }
+
+  /** Returns whether the process that {@code image} has registered sent {@code reply} (S3). */
+  public static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
+    return reply.getStatus() == Status.OK
+        && reply.getEpoch() == image.epoch()
+        && reply.getIncarnationId().equals(image.getNode(nodeId).getIncarnationId());
   }
 
   /** Reads {@code replicas} batch by batch, and skips those whose partition is purged by then. */

@@ -12,12 +12,13 @@ import io.yardmaster.master.repair.RepairStep.Promote;
 import io.yardmaster.master.repair.RepairStep.Publish;
 import io.yardmaster.master.repair.RepairStep.Quarantine;
 import io.yardmaster.master.repair.RepairStep.Remove;
-import io.yardmaster.master.repair.RepairStep.ReportDivergence;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Chooses the cheapest step that brings one tablet closer to its full set of current replicas:
@@ -37,6 +39,8 @@ import java.util.function.Function;
  *
  * @param targetVersion what voting replicas must reach. It is fixed for one repair, which would
  *     otherwise chase the publishes in flight for ever.
+ * @param divergedReplicas those that were ever seen with a version that the journal never committed
+ * @param unfinishedWrites those into {@code partition}
  */
 record RepairPlanner(
     History history,
@@ -44,6 +48,8 @@ record RepairPlanner(
     Tablet tablet,
     TabletObservation observation,
     long targetVersion,
+    List<Replica> divergedReplicas,
+    List<UnfinishedWrite> unfinishedWrites,
     NodeView nodes) {
   /** The planner's view of the nodes. */
   interface NodeView {
@@ -64,12 +70,13 @@ record RepairPlanner(
   }
 
   RepairStep planStep() {
-    return findStep(this::findDivergence)
+    return findDivergenceStep()
         .or(() -> findStep(this::findQuarantine))
         .or(() -> findOrder(this::findCreation))
         .or(() -> findOrder(this::findMissedPublish))
         .or(() -> findStep(this::findFullDestination))
         .or(() -> findOrder(this::findClone))
+        .or(this::findDiscardedRowset)
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
         .or(() -> findStep(this::findFailingNode))
@@ -81,7 +88,7 @@ record RepairPlanner(
    * Like {@link #planStep}, but only fills the gaps of voters other than {@code excludedReplicaId}.
    */
   RepairStep planVoterCatchUp(long excludedReplicaId) {
-    return findStep(this::findDivergence)
+    return findDivergenceStep()
         .or(
             () ->
                 findOrder(
@@ -95,11 +102,9 @@ record RepairPlanner(
 
   /** Returns whether a replica was seen with the visible version. */
   boolean hasSource() {
-    return tablet.replicas().stream()
+    return streamWritableReplicas()
         .anyMatch(
-            replica ->
-                replica.state() != ReplicaState.QUARANTINED
-                    && observation.getContiguousVersion(replica) >= getObservedVisibleVersion());
+            replica -> observation.getContiguousVersion(replica) >= getObservedVisibleVersion());
   }
 
   /** Returns whether no replica has the loaded rows, except on nodes past their grace period. */
@@ -107,19 +112,16 @@ record RepairPlanner(
     return getObservedVisibleVersion() > Partition.INITIAL_VERSION
         && !hasSource()
         && !observation.responses().isEmpty()
-        && tablet.replicas().stream()
-            .map(Replica::nodeId)
-            .allMatch(
-                nodeId ->
-                    observation.responses().containsKey(nodeId)
-                        || (!nodes.isAlive(nodeId) && nodes.isDraining(nodeId)));
+        && tablet.replicas().stream().noneMatch(this::mayReturn);
+  }
+
+  private Stream<Replica> streamWritableReplicas() {
+    return tablet.replicas().stream()
+        .filter(replica -> replica.state() != ReplicaState.QUARANTINED);
   }
 
   private Optional<RepairStep> findStep(Function<Replica, Optional<RepairStep>> rule) {
-    return tablet.replicas().stream()
-        .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
-        .flatMap(replica -> rule.apply(replica).stream())
-        .findFirst();
+    return streamWritableReplicas().flatMap(replica -> rule.apply(replica).stream()).findFirst();
   }
 
   /** Skips the nodes that refuse commands, which must not keep the other replicas from repair. */
@@ -128,18 +130,76 @@ record RepairPlanner(
         replica -> nodes.hasRefused(replica.nodeId()) ? Optional.empty() : rule.apply(replica));
   }
 
-  private Optional<RepairStep> findDivergence(Replica replica) {
-    return observation
-        .findInfo(replica)
-        .filter(info -> info.getMaxVersion() > partition.committedVersion())
-        .map(info -> new ReportDivergence(replica, info.getMaxVersion()));
+  /** Returns whether {@code replica} is unobserved, on a node that has not been given up. */
+  private boolean mayReturn(Replica replica) {
+    long nodeId = replica.nodeId();
+    return !observation.responses().containsKey(nodeId)
+        && (nodes.isAlive(nodeId) || !nodes.isDraining(nodeId));
+  }
+
+  /**
+   * Quarantines a diverged replica, or else stops the repair, which could copy its versions. Unless
+   * a majority lacks them, they may be acknowledged loads that an outdated journal has lost.
+   * Recovery would ignore those in a quarantined replica.
+   */
+  private Optional<RepairStep> findDivergenceStep() {
+    long intactCount =
+        tablet.getVoters().stream()
+            .filter(
+                voter ->
+                    !divergedReplicas.contains(voter)
+                        && observation.getContiguousVersion(voter) >= getObservedVisibleVersion())
+            .count();
+    int majority = partition.layout().getMajority(partition.layout().findBucket(tablet.id()));
+    List<Replica> writable =
+        divergedReplicas.stream()
+            .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
+            .toList();
+    for (Replica replica : writable) {
+      if (intactCount >= (awaitsOperator(replica) ? majority : 1)) {
+        return Optional.of(new Quarantine(replica, "it has diverged from the journal"));
+      }
+    }
+    return writable.isEmpty() ? Optional.empty() : Optional.of(new Finish());
+  }
+
+  /**
+   * Returns whether {@code replica} may still hold versions that only an operator may delete (S10).
+   */
+  private boolean awaitsOperator(Replica replica) {
+    return divergedReplicas.contains(replica)
+        && (mayReturn(replica)
+            || observation.getMaxVersion(replica) > partition.committedVersion());
+  }
+
+  /** Publishing and cloning spread the empty rowset, like any other. */
+  private Optional<RepairStep> findDiscardedRowset() {
+    for (UnfinishedWrite write : unfinishedWrites) {
+      if (!write.transaction().getLostRowsDiscarded()
+          || streamWritableReplicas()
+              .anyMatch(replica -> mayReturn(replica) || observation.hasRowset(replica, write))) {
+        continue;
+      }
+      Optional<Replica> destination =
+          streamWritableReplicas()
+              .filter(replica -> observation.getContiguousVersion(replica) == write.version() - 1)
+              .findFirst();
+      if (destination.isPresent()) {
+        return streamWritableReplicas()
+            .filter(replica -> !observation.responses().containsKey(replica.nodeId()))
+            .<RepairStep>map(replica -> new Quarantine(replica, "it may hold discarded rows"))
+            .findFirst()
+            .or(() -> Optional.of(new StageEmptyRowset(destination.get(), write.txnId())));
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<RepairStep> findQuarantine(Replica replica) {
     return observation
         .findInfo(replica)
         .filter(ReplicaInfo::getCorrupt)
-        .map(_ -> new Quarantine(replica));
+        .map(_ -> new Quarantine(replica, "it is corrupt"));
   }
 
   /** Its clone could be refused for ever, and a tablet has only one new replica at a time (S9). */
@@ -182,7 +242,8 @@ record RepairPlanner(
             .filter(
                 status ->
                     status.getState() == TransactionState.COMMITTED
-                        || status.getState() == TransactionState.VISIBLE)
+                        || (status.getState() == TransactionState.VISIBLE
+                            && !status.getLostRowsDiscarded()))
             .map(NodeCommands::toVersions)
             // Later versions are in flight, and there is always one under continuous load.
             .filter(
@@ -204,17 +265,26 @@ record RepairPlanner(
       return Optional.empty();
     }
     List<Replica> voters = tablet.getVoters();
-    boolean lacksVoter = voters.size() < partition.layout().getReplicationFactor();
-    return Optional.of(
-        new Promote(replica, lacksVoter ? 0 : Collections.max(voters, getRemovalOrder()).id()));
+    if (voters.size() < partition.layout().getReplicationFactor()) {
+      return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
+    }
+    Replica replaced = Collections.max(voters, getRemovalOrder());
+    // A staged rowset cannot be cloned (C3), so a move waits for the second phase.
+    boolean losesCopy =
+        unfinishedWrites.stream()
+            .filter(UnfinishedWrite::isPrecommitted)
+            .anyMatch(
+                write ->
+                    observation.hasRowset(replaced, write)
+                        && !observation.hasRowset(replica, write));
+    return Optional.of(losesCopy ? new RetryLater() : new Promote(replica, replaced.id()));
   }
 
   private Optional<RepairStep> findClone(Replica replica) {
     if (observation.findInfo(replica).isEmpty() || !isBehind(replica)) {
       return Optional.empty();
     }
-    return tablet.replicas().stream()
-        .filter(source -> source.state() != ReplicaState.QUARANTINED)
+    return streamWritableReplicas()
         .max(Comparator.comparingLong(observation::getContiguousVersion))
         .filter(
             source ->
@@ -258,7 +328,10 @@ record RepairPlanner(
     // A quarantined replica goes once it is replaced, or when only its node can take the new one.
     return newNode.isPresent()
         ? Optional.of(new Add(newNode.get().getId()))
-        : listReplicas(ReplicaState.QUARANTINED).stream().findFirst().map(Remove::new);
+        : listReplicas(ReplicaState.QUARANTINED).stream()
+            .filter(replica -> !awaitsOperator(replica))
+            .findFirst()
+            .map(Remove::new);
   }
 
   /** Sorts the voter that is most dispensable last. */

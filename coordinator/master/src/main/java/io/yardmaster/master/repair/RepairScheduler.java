@@ -1,10 +1,10 @@
 package io.yardmaster.master.repair;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
@@ -72,6 +72,7 @@ public final class RepairScheduler {
   private final Multiset<Long> pinnedPartitionIds = HashMultiset.create();
   private int runningMoveCount;
   private int underReplicatedCount;
+  private int degradedTabletCount;
 
   public RepairScheduler(
       Term term, NodeMonitor nodes, ReplicaPlacer placer, NodeCommands nodeCommands) {
@@ -83,7 +84,7 @@ public final class RepairScheduler {
             placer,
             nodeCommands,
             new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
-            HashMultimap.create());
+            new DivergenceTracker(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
     voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
@@ -149,7 +150,7 @@ public final class RepairScheduler {
 
   /** Returns whether a replica of the partition has a version that the journal never committed. */
   public boolean isDiverged(long partitionId) {
-    return context.divergedBuckets().containsKey(partitionId);
+    return context.divergence().hasDivergedReplica(partitionId);
   }
 
   /**
@@ -168,8 +169,10 @@ public final class RepairScheduler {
             - Sets.intersection(runningRepairs.keySet(), requestedTablets).size();
     return RepairStatus.newBuilder()
         .setPendingTabletCount(
-            Math.max(
-                underReplicatedCount, waitingCount + runningRepairs.size() + queuedMoves.size()))
+            Ints.max(
+                underReplicatedCount,
+                degradedTabletCount,
+                waitingCount + runningRepairs.size() + queuedMoves.size()))
         .setRunningCloneCount(context.cloneLimiter().getRunningCount())
         .setFinishedCloneCount(context.cloneLimiter().getFinishedCount())
         .build();
@@ -178,6 +181,11 @@ public final class RepairScheduler {
   /** A tablet without a source or a destination is in no queue, but its repair is still pending. */
   void setUnderReplicatedCount(int tabletCount) {
     underReplicatedCount = tabletCount;
+  }
+
+  /** Sets the number of tablets with a replica that lacks an unfinished transaction. */
+  public void setDegradedTabletCount(int tabletCount) {
+    degradedTabletCount = tabletCount;
   }
 
   boolean acceptsMoves() {

@@ -13,15 +13,13 @@ sealed interface RepairStep {
   /** A live node has not answered, or has refused a command. */
   record RetryLater() implements RepairStep {}
 
-  /**
-   * A replica has a version that the journal never committed. Only an operator may decide (S10).
-   */
-  record ReportDivergence(Replica replica, long maxVersion) implements RepairStep {}
-
   /** Frees the tablet's place on a node, which still holds an earlier replica of it (R1). */
   record DropRetired(long nodeId, ReplicaInfo retiredReplica) implements RepairStep {}
 
   record Create(Replica replica) implements RepairStep {}
+
+  /** Replaces a rowset of {@code txnId} that is lost, and that an operator has discarded. */
+  record StageEmptyRowset(Replica replica, long txnId) implements RepairStep {}
 
   record Publish(Replica replica, List<TransactionVersions> transactions) implements RepairStep {}
 
@@ -34,7 +32,7 @@ sealed interface RepairStep {
 
   record Demote(Replica replica) implements RepairStep {}
 
-  record Quarantine(Replica replica) implements RepairStep {}
+  record Quarantine(Replica replica, String reason) implements RepairStep {}
 
   record Remove(Replica replica) implements RepairStep {}
 }

@@ -172,7 +172,8 @@ public final class ReportReconciler {
       TransactionStatus status = history.getTransaction(txnId);
       boolean isVisible = status.getState() == TransactionState.VISIBLE;
       // An imported transaction has no versions on record, so repair clones its rows instead.
-      if (isVisible && status.getPartitionsCount() > 0) {
+      // A discarded rowset that reappears must not differ from the empty one that replaced it.
+      if (isVisible && status.getPartitionsCount() > 0 && !status.getLostRowsDiscarded()) {
         missedPublishes.add(NodeCommands.toVersions(status));
       } else if (isVisible
           || status.getState() == TransactionState.ABORTED

@@ -2,6 +2,7 @@ package io.yardmaster.master.repair;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,16 @@ record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> r
 
   boolean isMissing(Replica replica) {
     return responses.containsKey(replica.nodeId()) && findInfo(replica).isEmpty();
+  }
+
+  /** Returns whether {@code replica} was observed, and may hold its rowset of {@code write}. */
+  boolean hasRowset(Replica replica, UnfinishedWrite write) {
+    return findInfo(replica).filter(info -> !write.isMissingFrom(info)).isPresent();
+  }
+
+  /** Returns 0 for a replica that is unobserved or missing. */
+  long getMaxVersion(Replica replica) {
+    return findInfo(replica).map(ReplicaInfo::getMaxVersion).orElse(0L);
   }
 
   /** Returns 0 for a replica that is unobserved, missing or corrupt. */

@@ -13,15 +13,18 @@ import io.yardmaster.master.repair.RepairStep.Promote;
 import io.yardmaster.master.repair.RepairStep.Publish;
 import io.yardmaster.master.repair.RepairStep.Quarantine;
 import io.yardmaster.master.repair.RepairStep.Remove;
-import io.yardmaster.master.repair.RepairStep.ReportDivergence;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
+import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.master.term.Term;
-import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
+import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.CloneReplicaRequest;
@@ -31,6 +34,7 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Schema;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
+import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -132,7 +136,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
               nodeId,
               GetReplicasRequest.newBuilder().addTabletIds(tablet.id()),
               reply -> {
-                if (isFromRegisteredProcess(observation.image(), nodeId, reply)) {
+                if (NodeCommands.isFromRegisteredProcess(observation.image(), nodeId, reply)) {
                   observation
                       .responses()
                       .put(nodeId, reply.getGetReplicas().getReplicasList().stream().findFirst());
@@ -179,12 +183,6 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .filter(node -> !hasNodeBelowWatermark(node.getId(), tablet));
   }
 
-  private static boolean isFromRegisteredProcess(MetadataImage image, long nodeId, Reply reply) {
-    return reply.getStatus() == Status.OK
-        && reply.getEpoch() == image.epoch()
-        && reply.getIncarnationId().equals(image.getNode(nodeId).getIncarnationId());
-  }
-
   private @Nullable Partition findPartition() {
     return term.getImage().partitions().get(key.partitionId());
   }
@@ -195,31 +193,58 @@ final class TabletRepair implements RepairPlanner.NodeView {
       observeReplicas();
       return;
     }
+    recordDivergence(partition, tablet, observation);
     RepairPlanner planner =
-        new RepairPlanner(term.getHistory(), partition, tablet, observation, targetVersion, this);
+        new RepairPlanner(
+            term.getHistory(),
+            partition,
+            tablet,
+            observation,
+            targetVersion,
+            tablet.replicas().stream()
+                .filter(replica -> context.divergence().isDiverged(partition.id(), replica))
+                .toList(),
+            UnfinishedWrite.indexByPartition(term.getImage()).get(partition.id()),
+            this);
     RepairStep step = strategy.apply(planner);
     logger.debug("tabletId={}: {}", tablet.id(), step);
-    recordDivergence(tablet, step);
     recordDataLoss(planner);
-    executeStep(step, partition, tablet, observation);
+    executeStep(step, planner);
   }
 
-  private void executeStep(
-      RepairStep step, Partition partition, Tablet tablet, TabletObservation observation) {
-    NodeCommands nodeCommands = context.nodeCommands();
+  /** Starts a change with the observed state of the replicas, by which replay decides it. */
+  private ReplicaChange.Builder createChange(RepairPlanner planner) {
+    TabletObservation observation = planner.observation();
     ReplicaChange.Builder change =
         ReplicaChange.newBuilder()
-            .setPartitionId(partition.id())
+            .setPartitionId(key.partitionId())
             .setBucket(key.bucket())
             .setObservedJournalIndex(observation.image().journalIndex());
-    tablet
-        .replicas()
-        .forEach(
-            replica ->
-                change.putContiguousVersions(
-                    replica.id(), observation.getContiguousVersion(replica)));
+    for (Replica replica : planner.tablet().replicas()) {
+      change.putContiguousVersions(replica.id(), observation.getContiguousVersion(replica));
+      if (term.getImage().supports(Feature.OBSERVED_STAGED_ROWSETS)) {
+        observation
+            .findInfo(replica)
+            .filter(info -> info.getStagedTxnIdsCount() > 0)
+            .ifPresent(
+                info ->
+                    change
+                        .addStagedRowsetsBuilder()
+                        .setReplicaId(replica.id())
+                        .addAllTxnIds(info.getStagedTxnIdsList()));
+      }
+    }
+    return change;
+  }
+
+  private void executeStep(RepairStep step, RepairPlanner planner) {
+    Partition partition = planner.partition();
+    Tablet tablet = planner.tablet();
+    TabletObservation observation = planner.observation();
+    NodeCommands nodeCommands = context.nodeCommands();
+    ReplicaChange.Builder change = createChange(planner);
     switch (step) {
-      case Finish _, ReportDivergence _ -> callback.accept(Result.FINISHED);
+      case Finish _ -> callback.accept(Result.FINISHED);
       case RetryLater _ -> callback.accept(Result.RETRY_LATER);
       case DropRetired(long nodeId, ReplicaInfo retired) ->
           nodeCommands.dropReplicas(
@@ -231,6 +256,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
             List.of(NodeCommands.defineReplica(partition, key.bucket(), replica.id(), schema)),
             reply -> continueAfterReply(replica.nodeId(), reply));
       }
+      case StageEmptyRowset(Replica replica, long txnId) ->
+          stageEmptyRowset(partition, replica, txnId);
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
           nodeCommands.publishVersions(
               replica.nodeId(), transactions, reply -> continueAfterReply(replica.nodeId(), reply));
@@ -248,18 +275,36 @@ final class TabletRepair implements RepairPlanner.NodeView {
                       .ifPresent(replaced -> dropReplica(replaced, observation)));
       case Demote(Replica replica) ->
           proposeChange(change.setDemoteReplicaId(replica.id()), () -> {});
-      case Quarantine(Replica replica) ->
+      case Quarantine(Replica replica, String reason) ->
           proposeChange(
               change.setQuarantineReplicaId(replica.id()),
               () ->
                   logger.warn(
-                      "The replica of tabletId={} on nodeId={} is corrupt",
+                      "Quarantined the replica of tabletId={} on nodeId={}: {}",
                       tablet.id(),
-                      replica.nodeId()));
+                      replica.nodeId(),
+                      reason));
       case Remove(Replica replica) ->
           proposeChange(
               change.setRemoveReplicaId(replica.id()), () -> dropReplica(replica, observation));
     }
+  }
+
+  private void stageEmptyRowset(Partition partition, Replica replica, long txnId) {
+    WriteRowsRequest.Builder write =
+        WriteRowsRequest.newBuilder()
+            .setTxnId(txnId)
+            .addAllColumns(
+                term.getImage().getTableOf(partition).toStorageSchema().getColumnsList());
+    write
+        .addItemsBuilder()
+        .setTabletId(partition.layout().getTabletId(key.bucket()))
+        .setReplicaId(replica.id())
+        .setLast(true);
+    term.callNode(
+        term.newRequest(replica.nodeId()).setWriteRows(write),
+        NodeCommands.TIMEOUT,
+        reply -> continueAfterReply(replica.nodeId(), reply));
   }
 
   private void dropReplica(Replica removed, TabletObservation observation) {
@@ -329,7 +374,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   private void proposeChange(ReplicaChange.Builder change, Runnable onAccepted) {
-    // A pre-committed load can block a removal for an hour, which must not fill the journal.
+    // A pre-committed load can block a removal for days, which must not fill the journal.
     if (!JournalReplay.isAcceptable(term.getHistory(), change.build())) {
       continueAfterRefusal();
       return;
@@ -373,18 +418,25 @@ final class TabletRepair implements RepairPlanner.NodeView {
     }
   }
 
-  private void recordDivergence(Tablet tablet, RepairStep step) {
-    String alertKey = "diverged tablet " + tablet.id();
-    if (step instanceof ReportDivergence(Replica replica, long maxVersion)) {
-      context.divergedBuckets().put(key.partitionId(), key.bucket());
-      term.raiseAlert(
-          alertKey,
-          image -> image.partitions().containsKey(key.partitionId()),
-          "Loads into partitionId=%d are stopped: tabletId=%d on nodeId=%d has version=%d, which the journal never committed"
-              .formatted(key.partitionId(), tablet.id(), replica.nodeId(), maxVersion));
-    } else if (step instanceof Finish
-        && context.divergedBuckets().remove(key.partitionId(), key.bucket())) {
-      term.clearAlert(alertKey);
+  private void recordDivergence(Partition partition, Tablet tablet, TabletObservation observation) {
+    for (Replica replica : tablet.replicas()) {
+      long maxVersion = observation.getMaxVersion(replica);
+      // A replica that was quarantined for another cause is removed without an operator.
+      boolean isRelevant =
+          replica.state() != ReplicaState.QUARANTINED
+              || context.divergence().isDiverged(partition.id(), replica);
+      if (isRelevant && maxVersion > partition.committedVersion()) {
+        context
+            .divergence()
+            .recordDivergence(
+                DivergedReplica.newBuilder()
+                    .setPartitionId(partition.id())
+                    .setTabletId(tablet.id())
+                    .setReplicaId(replica.id())
+                    .setNodeId(replica.nodeId())
+                    .setMaxVersion(maxVersion)
+                    .build());
+      }
     }
   }
 }

@@ -1,9 +1,12 @@
 package io.yardmaster.master.transaction;
 
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
@@ -22,7 +25,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Journals commits and aborts, and acts on the outcome that replay decided. */
 public final class TransactionManager {
@@ -30,6 +35,7 @@ public final class TransactionManager {
 
   private final Term term;
   private final Publisher publisher;
+  private final TransactionMonitor monitor;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
@@ -39,15 +45,21 @@ public final class TransactionManager {
   private record CommitHold(List<Runnable> heldCommits, EventLoop.Cancellable timer) {}
 
   public TransactionManager(
-      Term term, Publisher publisher, RepairScheduler repairs, NodeCommands nodeCommands) {
+      Term term,
+      Publisher publisher,
+      TransactionMonitor monitor,
+      RepairScheduler repairs,
+      NodeCommands nodeCommands) {
     this.term = term;
     this.publisher = publisher;
+    this.monitor = monitor;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
   public void start() {
+    monitor.start();
     term.getImage().unfinishedTransactions().values().stream()
         .map(UnfinishedTransaction::getStatus)
         .sorted(Comparator.comparingLong(TransactionStatus::getJournalIndex))
@@ -64,8 +76,55 @@ public final class TransactionManager {
     releaseCommits(commit.getTableId());
   }
 
+  /**
+   * Refuses, and leaves the transaction pre-committed, if its versions could not become visible:
+   * they would block every later load into its partitions.
+   */
   public void commitPrecommitted(CommitPrecommitted record, Consumer<Outcome> callback) {
-    propose(JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback);
+    UnfinishedTransaction transaction = findPrecommitted(record.getTxnId());
+    if (transaction == null) {
+      proposeSecondPhase(record, Optional.empty(), callback);
+      return;
+    }
+    monitor.findUnreachableRows(
+        transaction,
+        unreachable ->
+            proposeSecondPhase(
+                record,
+                unreachable
+                    .map(rows -> "no reachable replica holds " + rows)
+                    .or(() -> describeDivergence(transaction.getStatus().getPartitionsList())),
+                callback));
+  }
+
+  /** Lets a committed transaction become visible without the rowsets that no replica holds. */
+  public void discardLostRows(
+      long txnId, Runnable onSuccess, Consumer<YardmasterException> onFailure) {
+    term.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
+    TransactionStatus status = term.getHistory().getTransaction(txnId);
+    Consumer<String> refuseRequest =
+        reason ->
+            onFailure.accept(
+                new YardmasterException(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "Cannot discard rows of txnId=%d: %s".formatted(txnId, reason)));
+    if (status.getLostRowsDiscarded()) {
+      onSuccess.run();
+    } else if (status.getState() != TransactionState.COMMITTED) {
+      refuseRequest.accept("state=%s, expected COMMITTED".formatted(status.getState()));
+    } else {
+      monitor.checkRowsLost(
+          status,
+          isLost -> {
+            if (isLost) {
+              term.propose(
+                  JournalRecord.newBuilder().setDiscardLostRowsTxnId(txnId), _ -> onSuccess.run());
+            } else {
+              refuseRequest.accept(
+                  "each tablet has a replica that holds them, or whose node may return. Start or decommission the dead backends");
+            }
+          });
+    }
   }
 
   public void abort(Abort abort, Consumer<Outcome> callback) {
@@ -134,22 +193,47 @@ public final class TransactionManager {
 
   private void proposeCommit(Commit commit, Consumer<Outcome> callback) {
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
-    for (PartitionWrite write : commit.getPartitionsList()) {
-      if (repairs.isDiverged(write.getPartitionId())) {
-        String reason =
-            "a replica of partitionId=%d has a version that the journal never committed"
-                .formatted(write.getPartitionId());
-        abort(
-            Abort.newBuilder()
-                .setTxnId(commit.getTxnId())
-                .setReason(reason)
-                .addAllNodeIds(nodeIds)
-                .build(),
-            callback);
-        return;
-      }
+    describeDivergence(commit.getPartitionsList())
+        .map(reason -> Abort.newBuilder().setTxnId(commit.getTxnId()).setReason(reason))
+        .ifPresentOrElse(
+            abort -> abort(abort.addAllNodeIds(nodeIds).build(), callback),
+            () -> propose(JournalRecord.newBuilder().setCommit(commit), nodeIds, callback));
+  }
+
+  /** Ignores {@code refusalReason} if another request has decided the transaction meanwhile. */
+  private void proposeSecondPhase(
+      CommitPrecommitted record, Optional<String> refusalReason, Consumer<Outcome> callback) {
+    if (refusalReason.isEmpty() || findPrecommitted(record.getTxnId()) == null) {
+      propose(JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback);
+      return;
     }
-    propose(JournalRecord.newBuilder().setCommit(commit), nodeIds, callback);
+    Outcome rejection =
+        Outcome.newBuilder()
+            .setErrorCode(ErrorCode.REPLICA_UNAVAILABLE.name())
+            .setErrorMessage(
+                "Cannot commit txnId=%d, which stays pre-committed: %s"
+                    .formatted(record.getTxnId(), refusalReason.get()))
+            .build();
+    // A deposed master finds no copy either, because it ignores the replies of a later epoch.
+    term.confirmLeadership(() -> callback.accept(rejection));
+  }
+
+  private @Nullable UnfinishedTransaction findPrecommitted(long txnId) {
+    UnfinishedTransaction transaction = term.getImage().unfinishedTransactions().get(txnId);
+    return transaction != null
+            && transaction.getStatus().getState() == TransactionState.PRECOMMITTED
+        ? transaction
+        : null;
+  }
+
+  private Optional<String> describeDivergence(List<PartitionWrite> writes) {
+    return writes.stream()
+        .map(PartitionWrite::getPartitionId)
+        .filter(repairs::isDiverged)
+        .findFirst()
+        .map(
+            "a replica of partitionId=%d has a version that the journal never committed"
+                ::formatted);
   }
 
   private void propose(

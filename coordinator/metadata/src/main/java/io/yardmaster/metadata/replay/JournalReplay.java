@@ -116,6 +116,9 @@ public final class JournalReplay {
       case REGISTER_NODE -> new NodeReplay(delta).registerNode(record.getRegisterNode());
       case REPLICAS_CREATED -> new PartitionReplay(delta).markCreated(record.getReplicasCreated());
       case REPLICA_CHANGE -> new ReplicaReplay(delta, record.getReplicaChange()).applyChange();
+      case DIVERGED_REPLICA -> ReplicaReplay.markDiverged(delta, record.getDivergedReplica());
+      case DISCARD_LOST_ROWS_TXN_ID ->
+          new TransactionReplay(delta).discardLostRows(record.getDiscardLostRowsTxnId());
       case PURGE -> new RecycleReplay(delta).purgeExpired(record.getPurge());
       case IMPORT_STEP -> new ImportReplay(delta).applyStep(record.getImportStep());
       case NODE_CHECKED -> new NodeReplay(delta).markChecked(record.getNodeChecked());

@@ -9,12 +9,14 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ClusterState;
+import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.pcollections.PSortedMap;
 
 /**
@@ -76,6 +78,12 @@ final class MetadataDelta {
 
   void putNode(StorageNode node) {
     nodes = nodes.plus(node.getId(), node);
+  }
+
+  void removeDivergedReplicas(Predicate<DivergedReplica> isRemoved) {
+    List<DivergedReplica> remaining =
+        cluster.getDivergedReplicasList().stream().filter(isRemoved.negate()).toList();
+    cluster = cluster.toBuilder().clearDivergedReplicas().addAllDivergedReplicas(remaining).build();
   }
 
   /** Defers {@code write} until the record is accepted. */

@@ -4,11 +4,13 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -28,6 +30,17 @@ final class ReplicaReplay {
     this.change = change;
     partition = delta.getPartition(change.getPartitionId());
     tablet = partition.layout().getTablet(change.getBucket());
+  }
+
+  /** Has no effect if the replica has been removed, or is listed already. */
+  static void markDiverged(MetadataDelta delta, DivergedReplica record) {
+    delta.toImage().requireFeature(Feature.DIVERGED_REPLICAS, "Journaling a diverged replica");
+    TabletLayout layout = delta.getPartition(record.getPartitionId()).layout();
+    if (IntStream.range(0, layout.getSlotCount())
+            .anyMatch(slot -> layout.getReplicaId(slot) == record.getReplicaId())
+        && !delta.cluster.getDivergedReplicasList().contains(record)) {
+      delta.cluster = delta.cluster.toBuilder().addDivergedReplicas(record).build();
+    }
   }
 
   void applyChange() {
@@ -97,6 +110,7 @@ final class ReplicaReplay {
         tablet.id(),
         requiredCount);
     delta.writeHistory(history -> history.putRetiredReplica(replica.id()));
+    delta.removeDivergedReplicas(diverged -> diverged.getReplicaId() == replica.id());
     return remainingTablet;
   }
 
@@ -110,6 +124,7 @@ final class ReplicaReplay {
                 && version >= write.getVersion();
         if (write.getPartitionId() == partition.id()
             && !isPublished
+            && !wasObservedStaged(layout.getReplicaId(slot), transaction.getStatus().getTxnId())
             && !new StagedAcknowledgments(transaction.getStaged(), delta.nodes)
                 .isStaged(layout, slot)) {
           return false;
@@ -117,6 +132,15 @@ final class ReplicaReplay {
       }
     }
     return version >= partition.visibleVersion();
+  }
+
+  /** A restart voids a node's acknowledgment of a write (S3), so its next process must be asked. */
+  private boolean wasObservedStaged(long replicaId, long txnId) {
+    return delta.toImage().supports(Feature.OBSERVED_STAGED_ROWSETS)
+        && change.getStagedRowsetsList().stream()
+            .anyMatch(
+                staged ->
+                    staged.getReplicaId() == replicaId && staged.getTxnIdsList().contains(txnId));
   }
 
   /** Returns 0 if the replica was not observed, or if its node has restarted since (S3). */

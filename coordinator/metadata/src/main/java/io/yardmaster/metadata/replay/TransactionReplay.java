@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
@@ -87,6 +88,18 @@ record TransactionReplay(MetadataDelta delta) {
       status = markAborted(status, new Refusal(AbortCause.REQUESTED, abort.getReason()));
     }
     return toOutcome(status, List.of());
+  }
+
+  /** Has no effect unless the transaction is committed and not yet visible. */
+  void discardLostRows(long txnId) {
+    delta.toImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
+    UnfinishedTransaction transaction = delta.transactions.get(txnId);
+    if (transaction != null && transaction.getStatus().getState() == TransactionState.COMMITTED) {
+      TransactionStatus status =
+          transaction.getStatus().toBuilder().setLostRowsDiscarded(true).build();
+      putUnfinished(transaction.toBuilder().setStatus(status));
+      delta.writeHistory(history -> history.putDecision(status));
+    }
   }
 
   void markVisible(Visible record) {

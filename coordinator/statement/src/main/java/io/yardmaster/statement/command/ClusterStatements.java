@@ -13,11 +13,13 @@ import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.sql.grammar.SqlParser.AddNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.ChangeCoordinatorsContext;
 import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.DiscardLostRowsContext;
 import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
 import io.yardmaster.sql.grammar.SqlParser.SetFeatureLevelContext;
@@ -31,7 +33,7 @@ import java.util.Map;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
-/** ALTER SYSTEM, CANCEL DECOMMISSION and ADMIN REPAIR. */
+/** ALTER SYSTEM, CANCEL DECOMMISSION, ADMIN REPAIR and ADMIN DISCARD. */
 public final class ClusterStatements {
   private static final String RACK_PROPERTY = "tag.rack";
 
@@ -43,7 +45,9 @@ public final class ClusterStatements {
 
   public void executeStatement(ClusterStatementContext statement) {
     context.checkGlobalPrivilege(
-        statement instanceof RepairTableContext ? Privilege.ADMIN_PRIV : Privilege.NODE_PRIV);
+        statement instanceof RepairTableContext || statement instanceof DiscardLostRowsContext
+            ? Privilege.ADMIN_PRIV
+            : Privilege.NODE_PRIV);
     switch (statement) {
       case AddNodesContext add -> addNodes(add);
       case DropNodesContext drop ->
@@ -90,6 +94,10 @@ public final class ClusterStatements {
               context
                   .getTable(Privilege.ADMIN_PRIV, context.resolveTableName(repair.qualifiedName()))
                   .id());
+      case DiscardLostRowsContext discard -> {
+        context.getImage().requireFeature(Feature.DISCARD_LOST_ROWS, "ADMIN DISCARD LOST ROWS");
+        yield request.setDiscardLostRowsTxnId(Clauses.decodeLong(discard.stop));
+      }
       case TransferMasterContext transfer ->
           request.setTransferMaster(
               transfer.STRING_LITERAL() == null ? "" : decodeAddress(transfer.stop));

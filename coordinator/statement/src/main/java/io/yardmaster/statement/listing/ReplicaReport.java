@@ -1,8 +1,10 @@
 package io.yardmaster.statement.listing;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -21,8 +23,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What a node says of a replica now. The journal holds no sizes or versions of single replicas. */
-record ReplicaReport(PlacedReplica placement, boolean nodeAnswered, Optional<ReplicaInfo> info) {
+/**
+ * What a node says of a replica now. The journal holds no sizes or versions of single replicas.
+ *
+ * @param unfinishedWrites those into the replica's partition
+ */
+record ReplicaReport(
+    PlacedReplica placement,
+    List<UnfinishedWrite> unfinishedWrites,
+    boolean nodeAnswered,
+    Optional<ReplicaInfo> info) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Asks all the nodes concurrently, with one call each. */
@@ -62,11 +72,13 @@ record ReplicaReport(PlacedReplica placement, boolean nodeAnswered, Optional<Rep
                 .forEach(info -> infoByReplicaId.put(info.getReplicaId(), info));
           }
         });
+    ListMultimap<Long, UnfinishedWrite> writes = UnfinishedWrite.indexByPartition(image);
     return placements.stream()
         .map(
             placement ->
                 new ReplicaReport(
                     placement,
+                    writes.get(placement.partition().id()),
                     answeredNodeIds.contains(placement.replica().nodeId()),
                     Optional.ofNullable(infoByReplicaId.get(placement.replica().id()))))
         .toList();
@@ -88,8 +100,12 @@ record ReplicaReport(PlacedReplica placement, boolean nodeAnswered, Optional<Rep
     if (isBad()) {
       return "BAD";
     }
-    return info.get().getContiguousVersion() < placement.partition().visibleVersion()
-        ? "VERSION_ERROR"
-        : "OK";
+    List<UnfinishedWrite> missingWrites =
+        unfinishedWrites.stream().filter(write -> write.isMissingFrom(info.get())).toList();
+    if (info.get().getContiguousVersion() < placement.partition().visibleVersion()
+        || !missingWrites.stream().allMatch(UnfinishedWrite::isPrecommitted)) {
+      return "VERSION_ERROR";
+    }
+    return missingWrites.isEmpty() ? "OK" : "PRECOMMIT_MISSING";
   }
 }

@@ -41,6 +41,7 @@ final class JournalChecker {
   private final Map<String, Long> txnIdsByLabel = new HashMap<>();
   private final Map<Long, String> mastersByEpoch = new HashMap<>();
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
+  private final Set<Long> discardedTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
 
   JournalChecker(Scheduler scheduler, NodeEvidence evidence) {
@@ -62,6 +63,10 @@ final class JournalChecker {
 
   boolean wasRegistered(ByteString incarnationId) {
     return registeredIncarnations.contains(incarnationId);
+  }
+
+  boolean wereLostRowsDiscarded(long txnId) {
+    return discardedTxnIds.contains(txnId);
   }
 
   void checkEntry(long index, long term, JournalEntry entry) {
@@ -106,6 +111,7 @@ final class JournalChecker {
       case REGISTER_NODE -> registeredIncarnations.add(record.getRegisterNode().getIncarnationId());
       case COMMIT, COMMIT_PRECOMMITTED, ABORT ->
           checkDecision(before, record, outcome.getTransaction());
+      case DISCARD_LOST_ROWS_TXN_ID -> discardedTxnIds.add(record.getDiscardLostRowsTxnId());
       case VISIBLE -> checkAtomicVisibility(record.getVisible().getTxnId());
       case REPLICA_CHANGE -> checkReplicaChange(before, record.getReplicaChange());
       default -> {}

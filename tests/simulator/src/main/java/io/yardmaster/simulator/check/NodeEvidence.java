@@ -47,6 +47,8 @@ final class NodeEvidence {
     }
     for (ReplicaInfo info : reply.getGetReplicas().getReplicasList()) {
       if (!info.getCorrupt()) {
+        stagedTxnIds.putAll(
+            new Holder(incarnationId, info.getReplicaId()), info.getStagedTxnIdsList());
         highestVersions.merge(
             new Holder(incarnationId, info.getReplicaId()), info.getContiguousVersion(), Math::max);
       }

@@ -85,6 +85,9 @@ public final class SafetyChecker {
 
   private void checkWrite(WriteRowsRequest write) {
     for (WriteItem item : write.getItemsList()) {
+      if (!item.hasBatch() && journal.wereLostRowsDiscarded(write.getTxnId())) {
+        continue;
+      }
       ItemKey key = new ItemKey(write.getTxnId(), item.getTabletId(), item.getSequence());
       ColumnBatch earlierBatch = writtenBatches.putIfAbsent(key, item.getBatch());
       scheduler.checkRule(

@@ -1,31 +1,16 @@
 package io.yardmaster.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
-import io.yardmaster.cluster.proto.RepairStatus;
-import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.Tablet;
-import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.protocol.PublishVersionsRequest;
-import io.yardmaster.protocol.WriteRowsRequest;
 import io.yardmaster.simulator.node.NodeHost;
-import io.yardmaster.simulator.node.NodeModel;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RepairUnderLoadTest extends ScriptedFixture {
   @Test
   void votersCatchUpWhileNewReplicaIsBeingCloned() {
     addNode().setCloneDelay(Duration.ofHours(1));
-    executeCommand(
-        Command.newBuilder()
-            .setDecommissionNodes(
-                Command.DecommissionNodes.newBuilder()
-                    .addAddresses(voters.getFirst().getAddress())));
+    decommissionNode(voters.getFirst());
     // By then the clone's timeout has doubled to more than a minute.
     scheduler.runFor(Duration.ofSeconds(90));
     assertThat(getTablet().replicas()).hasSize(4);
@@ -101,47 +86,5 @@ class RepairUnderLoadTest extends ScriptedFixture {
     scheduler.runFor(Duration.ofSeconds(20));
 
     assertThat(getRepairStatus().getPendingTabletCount()).isZero();
-  }
-
-  @Test
-  void versionThatJournalLacksStopsLoadsAndRaisesAlert() {
-    MetadataImage image = cluster.getCommittedImage();
-    Replica replica = getTablet().replicas().getFirst();
-    NodeModel node = cluster.getNode(image.getNode(replica.nodeId()).getAddress()).getModel();
-    long foreignTxnId = Long.MAX_VALUE;
-    WriteRowsRequest.Builder write = WriteRowsRequest.newBuilder().setTxnId(foreignTxnId);
-    write.addItemsBuilder().setTabletId(getTablet().id()).setReplicaId(replica.id()).setLast(true);
-    PublishVersionsRequest.Builder publish = PublishVersionsRequest.newBuilder();
-    publish
-        .addTransactionsBuilder()
-        .setTxnId(foreignTxnId)
-        .addPartitionsBuilder()
-        .setPartitionId(image.partitions().firstKey())
-        .setVersion(50);
-
-    node.handleRequest(image.newRequest(replica.nodeId()).setWriteRows(write).build());
-    node.handleRequest(image.newRequest(replica.nodeId()).setPublishVersions(publish).build());
-    scheduler.runFor(Duration.ofSeconds(70));
-
-    assertThat(getRepairStatus().getAlertsList()).anyMatch(alert -> alert.contains("version=50"));
-    assertThatThrownBy(() -> loadRow(/* twoPhase= */ false))
-        .hasMessageContaining("never committed");
-  }
-
-  private RepairStatus getRepairStatus() {
-    return getServices().context().health().getStatus().getRepair();
-  }
-
-  private List<NodeHost> listVoterHosts() {
-    return getTablet().getVoters().stream()
-        .map(Replica::nodeId)
-        .map(nodeId -> cluster.getNode(cluster.getCommittedImage().getNode(nodeId).getAddress()))
-        .toList();
-  }
-
-  private Tablet getTablet() {
-    return Iterables.getOnlyElement(cluster.getCommittedImage().partitions().values())
-        .layout()
-        .getTablet(0);
   }
 }

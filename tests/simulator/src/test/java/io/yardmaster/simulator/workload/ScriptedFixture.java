@@ -1,16 +1,23 @@
 package io.yardmaster.simulator.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
@@ -26,6 +33,9 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ScriptedFixture {
   private static final String TABLE = "events";
   static final Duration STEP = Duration.ofSeconds(2);
+
+  /** Covers a repair, an election, and two rounds of the master's periodic checks. */
+  static final Duration SETTLE_TIME = Duration.ofSeconds(20);
 
   final Scheduler scheduler = new Scheduler(1, null);
   final SimulatedCluster cluster =
@@ -99,5 +109,50 @@ abstract class ScriptedFixture {
 
   CoordinatorHost.Services getServices() {
     return cluster.getCoordinators().getFirst().getServices();
+  }
+
+  void decommissionNode(NodeHost node) {
+    executeCommand(
+        Command.newBuilder()
+            .setDecommissionNodes(
+                Command.DecommissionNodes.newBuilder().addAddresses(node.getAddress())));
+  }
+
+  /** Restarts every coordinator, so that only journaled state remains. */
+  void restartCoordinators() {
+    cluster.getCoordinators().forEach(coordinator -> coordinator.getProcess().kill());
+    cluster.getCoordinators().forEach(CoordinatorHost::startIfDead);
+    scheduler.runFor(SETTLE_TIME);
+  }
+
+  RepairStatus getRepairStatus() {
+    return getServices().context().health().getStatus().getRepair();
+  }
+
+  List<NodeHost> listVoterHosts() {
+    return getTablet().getVoters().stream().map(this::getHost).toList();
+  }
+
+  /** Returns each voter's number of rows at the visible version. */
+  List<Integer> countVisibleRows() {
+    return getTablet().getVoters().stream()
+        .map(
+            voter ->
+                requireNonNull(getHost(voter).getModel().findReplica(getTablet().id(), voter.id())))
+        .map(replica -> replica.readVersion(getPartition().visibleVersion()).orElseThrow())
+        .map(batches -> batches.stream().mapToInt(ColumnBatch::getRowCount).sum())
+        .toList();
+  }
+
+  NodeHost getHost(Replica replica) {
+    return cluster.getNode(cluster.getCommittedImage().getNode(replica.nodeId()).getAddress());
+  }
+
+  Partition getPartition() {
+    return Iterables.getOnlyElement(cluster.getCommittedImage().partitions().values());
+  }
+
+  Tablet getTablet() {
+    return getPartition().layout().getTablet(0);
   }
 }

@@ -1,0 +1,74 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.proto.DivergedReplica;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The replicas that were seen with a version that the journal never committed (S10). A replica
+ * stays diverged for as long as it is placed: once a load has reused the version, no report can
+ * tell.
+ */
+final class DivergenceTracker {
+  private final Term term;
+
+  /** By partition id and replica id. It has the journaled replicas, and those not yet journaled. */
+  private final Map<Long, Map<Long, DivergedReplica>> replicasByPartition = new HashMap<>();
+
+  private final Set<Long> journaledReplicaIds = new HashSet<>();
+
+  DivergenceTracker(Term term) {
+    this.term = term;
+    for (DivergedReplica replica : term.getImage().cluster().getDivergedReplicasList()) {
+      journaledReplicaIds.add(replica.getReplicaId());
+      recordDivergence(replica);
+    }
+  }
+
+  /** Raises an alert, and journals {@code replica} if the feature level allows it. Idempotent. */
+  void recordDivergence(DivergedReplica replica) {
+    replicasByPartition
+        .computeIfAbsent(replica.getPartitionId(), _ -> new HashMap<>())
+        .put(replica.getReplicaId(), replica);
+    term.raiseAlert(
+        "diverged replica " + replica.getReplicaId(),
+        image -> isPlaced(image, replica),
+        "Loads into partitionId=%d are stopped: tabletId=%d on nodeId=%d has version=%d, which the journal never committed"
+            .formatted(
+                replica.getPartitionId(),
+                replica.getTabletId(),
+                replica.getNodeId(),
+                replica.getMaxVersion()));
+    if (term.getImage().supports(Feature.DIVERGED_REPLICAS)
+        && journaledReplicaIds.add(replica.getReplicaId())) {
+      term.propose(JournalRecord.newBuilder().setDivergedReplica(replica), _ -> {});
+    }
+  }
+
+  boolean isDiverged(long partitionId, Replica replica) {
+    return replicasByPartition.getOrDefault(partitionId, Map.of()).containsKey(replica.id());
+  }
+
+  boolean hasDivergedReplica(long partitionId) {
+    Map<Long, DivergedReplica> replicas = replicasByPartition.get(partitionId);
+    return replicas != null
+        && replicas.values().stream().anyMatch(replica -> isPlaced(term.getImage(), replica));
+  }
+
+  private static boolean isPlaced(MetadataImage image, DivergedReplica replica) {
+    return image.isPlaced(
+        ReplicaInfo.newBuilder()
+            .setPartitionId(replica.getPartitionId())
+            .setTabletId(replica.getTabletId())
+            .setReplicaId(replica.getReplicaId())
+            .build());
+  }
+}

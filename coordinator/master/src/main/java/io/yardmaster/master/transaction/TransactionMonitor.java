@@ -1,0 +1,265 @@
+package io.yardmaster.master.transaction;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.yardmaster.master.member.NodeCommands;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.repair.RepairScheduler;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.master.transaction.TransactionObservation.TabletCopies;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.StagedAcknowledgments;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.GetReplicasRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks that the nodes still hold the rowsets of unfinished transactions. Staged rowsets cannot be
+ * cloned (C3), so a pre-committed load regains no lost copy until it commits.
+ */
+public final class TransactionMonitor {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private record Findings(Map<Long, String> alertsByTxnId, int degradedTabletCount) {}
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final RepairScheduler repairs;
+  private final NodeCommands nodeCommands;
+  private Findings findings = new Findings(Map.of(), 0);
+
+  public TransactionMonitor(
+      Term term, NodeMonitor nodes, RepairScheduler repairs, NodeCommands nodeCommands) {
+    this.term = term;
+    this.nodes = nodes;
+    this.repairs = repairs;
+    this.nodeCommands = nodeCommands;
+  }
+
+  void start() {
+    scheduleCheck();
+  }
+
+  /**
+   * Calls back with a description of rows that no reachable replica holds, if there are any. It
+   * asks the nodes only if the acknowledgments in the journal no longer show a live majority.
+   */
+  void findUnreachableRows(UnfinishedTransaction transaction, Consumer<Optional<String>> callback) {
+    if (hasAcknowledgedMajorities(transaction)) {
+      callback.accept(Optional.empty());
+      return;
+    }
+    TransactionStatus status = transaction.getStatus();
+    observeTransactions(
+        List.of(status),
+        observation -> observation.findTabletWithoutCopy(status).isEmpty(),
+        observation ->
+            callback.accept(
+                observation
+                    .findTabletWithoutCopy(status)
+                    .map(tablet -> observation.describeRows(status, tablet))));
+  }
+
+  /** Calls back with whether a tablet has lost every copy of the transaction's rowset. */
+  void checkRowsLost(TransactionStatus transaction, Consumer<Boolean> callback) {
+    observeTransactions(
+        List.of(transaction),
+        _ -> false,
+        observation -> {
+          Set<Long> expiredNodeIds = listExpiredNodeIds();
+          callback.accept(
+              observation
+                  .countCopies(transaction)
+                  .anyMatch(tablet -> isLost(tablet, expiredNodeIds)));
+        });
+  }
+
+  private boolean hasAcknowledgedMajorities(UnfinishedTransaction transaction) {
+    MetadataImage image = term.getImage();
+    StagedAcknowledgments acknowledgments =
+        new StagedAcknowledgments(transaction.getStaged(), image.nodes());
+    return streamLayouts(List.of(transaction.getStatus()))
+        .allMatch(
+            layout -> {
+              IntPredicate hasLiveCopy =
+                  slot ->
+                      acknowledgments.isStaged(layout, slot)
+                          && nodes.isAlive(layout.getNodeId(slot));
+              return IntStream.range(0, layout.getBucketCount())
+                  .allMatch(bucket -> layout.hasMajority(bucket, hasLiveCopy));
+            });
+  }
+
+  /**
+   * Skips the transactions younger than the interval, whose slowest replica may still be writing.
+   */
+  private void scheduleCheck() {
+    long journalIndex = term.getImage().journalIndex();
+    term.schedule(
+        INTERVAL,
+        () ->
+            checkTransactions(
+                term.getImage().unfinishedTransactions().values().stream()
+                    .map(UnfinishedTransaction::getStatus)
+                    .filter(status -> status.getJournalIndex() <= journalIndex)
+                    .toList()));
+  }
+
+  private void checkTransactions(List<TransactionStatus> transactions) {
+    observeTransactions(
+        transactions,
+        _ -> false,
+        observation -> {
+          Set<Long> expiredNodeIds = listExpiredNodeIds();
+          term.computeInBackground(
+              () -> evaluateObservation(transactions, observation, expiredNodeIds),
+              this::reportFindings);
+        });
+  }
+
+  private static Findings evaluateObservation(
+      List<TransactionStatus> transactions,
+      TransactionObservation observation,
+      Set<Long> expiredNodeIds) {
+    Map<Long, String> alertsByTxnId = new HashMap<>();
+    Set<Long> degradedTabletIds = new HashSet<>();
+    for (TransactionStatus transaction : transactions) {
+      List<TabletCopies> degraded =
+          observation.countCopies(transaction).filter(tablet -> tablet.missingCount() > 0).toList();
+      degraded.forEach(tablet -> degradedTabletIds.add(tablet.tabletId()));
+      degraded.stream()
+          .filter(tablet -> isLost(tablet, expiredNodeIds))
+          .findFirst()
+          .map(tablet -> describeLoss(transaction, observation.describeRows(transaction, tablet)))
+          .or(
+              () ->
+                  degraded.stream()
+                      .filter(TabletCopies::lacksMajority)
+                      .findFirst()
+                      .map(
+                          tablet ->
+                              describeMinority(observation.describeRows(transaction, tablet))))
+          .ifPresent(alert -> alertsByTxnId.put(transaction.getTxnId(), alert));
+    }
+    return new Findings(alertsByTxnId, degradedTabletIds.size());
+  }
+
+  private static String describeLoss(TransactionStatus transaction, String rows) {
+    return transaction.getState() == TransactionState.PRECOMMITTED
+        ? "No replica holds %s, so it cannot commit. Restore a node's disk, or abort the transaction and load its rows again"
+            .formatted(rows)
+        : "No replica holds %s, which blocks the partition. Restore a node's disk, or run ADMIN DISCARD LOST ROWS OF TRANSACTION %d"
+            .formatted(rows, transaction.getTxnId());
+  }
+
+  private static String describeMinority(String rows) {
+    return "Only a minority of the replicas holds %s. Replace no disk until the transaction is visible or aborted"
+        .formatted(rows);
+  }
+
+  private void reportFindings(Findings next) {
+    Sets.difference(findings.alertsByTxnId().entrySet(), next.alertsByTxnId().entrySet())
+        .forEach(outdated -> term.clearAlert(getAlertKey(outdated.getKey())));
+    next.alertsByTxnId()
+        .forEach(
+            (txnId, message) ->
+                term.raiseAlert(
+                    getAlertKey(txnId),
+                    image -> image.unfinishedTransactions().containsKey(txnId),
+                    message));
+    repairs.setDegradedTabletCount(next.degradedTabletCount());
+    findings = next;
+    scheduleCheck();
+  }
+
+  private static String getAlertKey(long txnId) {
+    return "unreplicated transaction " + txnId;
+  }
+
+  private static boolean isLost(TabletCopies tablet, Set<Long> expiredNodeIds) {
+    return tablet.copyCount() == 0 && expiredNodeIds.containsAll(tablet.unobservedNodeIds());
+  }
+
+  /** Returns the dead nodes that are past their grace period or decommissioning. */
+  private Set<Long> listExpiredNodeIds() {
+    return Set.copyOf(
+        Sets.filter(
+            term.getImage().nodes().keySet(),
+            nodeId -> !nodes.isAlive(nodeId) && nodes.isDraining(nodeId)));
+  }
+
+  /**
+   * Calls each live node once. Calls back once {@code isSufficient} holds or all calls have ended.
+   */
+  private void observeTransactions(
+      List<TransactionStatus> transactions,
+      Predicate<TransactionObservation> isSufficient,
+      Consumer<TransactionObservation> callback) {
+    ListMultimap<Long, Long> tabletIdsByNode = ArrayListMultimap.create();
+    streamLayouts(transactions)
+        .flatMap(layout -> layout.getTablets().stream())
+        .forEach(
+            tablet ->
+                tablet
+                    .replicas()
+                    .forEach(replica -> tabletIdsByNode.put(replica.nodeId(), tablet.id())));
+    TransactionObservation observation =
+        new TransactionObservation(
+            term.getImage(), new HashMap<>(), new HashSet<>(tabletIdsByNode.keySet()));
+    Set<Long> pendingNodeIds = new TreeSet<>(Sets.filter(tabletIdsByNode.keySet(), nodes::isAlive));
+    if (pendingNodeIds.isEmpty()) {
+      callback.accept(observation);
+    }
+    for (long nodeId : pendingNodeIds) {
+      nodeCommands.getReplicas(
+          nodeId,
+          GetReplicasRequest.newBuilder().addAllTabletIds(tabletIdsByNode.get(nodeId)),
+          reply -> {
+            if (!pendingNodeIds.remove(nodeId)) {
+              return;
+            }
+            if (NodeCommands.isFromRegisteredProcess(observation.image(), nodeId, reply)) {
+              observation.unobservedNodeIds().remove(nodeId);
+              reply
+                  .getGetReplicas()
+                  .getReplicasList()
+                  .forEach(
+                      replica -> observation.replicasById().put(replica.getReplicaId(), replica));
+            }
+            if (pendingNodeIds.isEmpty() || isSufficient.test(observation)) {
+              pendingNodeIds.clear();
+              callback.accept(observation);
+            }
+          });
+    }
+  }
+
+  private Stream<TabletLayout> streamLayouts(List<TransactionStatus> transactions) {
+    return transactions.stream()
+        .flatMap(transaction -> transaction.getPartitionsList().stream())
+        .map(PartitionWrite::getPartitionId)
+        .distinct()
+        .map(term.getImage().partitions()::get)
+        .filter(Objects::nonNull)
+        .map(Partition::layout);
+  }
+}

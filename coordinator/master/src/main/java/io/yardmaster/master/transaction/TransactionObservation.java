@@ -1,0 +1,89 @@
+package io.yardmaster.master.transaction;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The replies to {@code GetReplicas} for the tablets of unfinished transactions.
+ *
+ * @param image the image before the calls were sent
+ * @param unobservedNodeIds the nodes whose replicas are unknown
+ */
+record TransactionObservation(
+    MetadataImage image, Map<Long, ReplicaInfo> replicasById, Set<Long> unobservedNodeIds) {
+  /** How many of a tablet's writable replicas hold a transaction, lack it, or were not observed. */
+  record TabletCopies(
+      Partition partition,
+      int bucket,
+      int copyCount,
+      int missingCount,
+      List<Long> unobservedNodeIds) {
+    long tabletId() {
+      return partition.layout().getTabletId(bucket);
+    }
+
+    /** Returns whether the copies would be a minority even if every unobserved node had one. */
+    boolean lacksMajority() {
+      return copyCount + unobservedNodeIds.size() < partition.layout().getMajority(bucket);
+    }
+  }
+
+  /** Counts lazily, for each tablet of the transaction's partitions that have not been purged. */
+  Stream<TabletCopies> countCopies(TransactionStatus transaction) {
+    return transaction.getPartitionsList().stream()
+        .filter(write -> image.partitions().containsKey(write.getPartitionId()))
+        .flatMap(
+            write -> {
+              Partition partition = image.getPartition(write.getPartitionId());
+              UnfinishedWrite unfinished = new UnfinishedWrite(transaction, write.getVersion());
+              return IntStream.range(0, partition.layout().getBucketCount())
+                  .mapToObj(bucket -> countTabletCopies(unfinished, partition, bucket));
+            });
+  }
+
+  Optional<TabletCopies> findTabletWithoutCopy(TransactionStatus transaction) {
+    return countCopies(transaction).filter(tablet -> tablet.copyCount() == 0).findFirst();
+  }
+
+  String describeRows(TransactionStatus transaction, TabletCopies tablet) {
+    return "the rows of txnId=%d (label=%s) for tabletId=%d in partition '%s' of table '%s'"
+        .formatted(
+            transaction.getTxnId(),
+            transaction.getFirstLabel(),
+            tablet.tabletId(),
+            tablet.partition().definition().getName(),
+            image.getTableOf(tablet.partition()).name());
+  }
+
+  private TabletCopies countTabletCopies(UnfinishedWrite write, Partition partition, int bucket) {
+    TabletLayout layout = partition.layout();
+    int copyCount = 0;
+    int missingCount = 0;
+    List<Long> unobservedIds = new ArrayList<>();
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      if (!layout.isWritable(slot)) {
+        continue;
+      }
+      ReplicaInfo replica = replicasById.get(layout.getReplicaId(slot));
+      if (unobservedNodeIds.contains(layout.getNodeId(slot))) {
+        unobservedIds.add(layout.getNodeId(slot));
+      } else if (replica == null || write.isMissingFrom(replica)) {
+        missingCount++;
+      } else {
+        copyCount++;
+      }
+    }
+    return new TabletCopies(partition, bucket, copyCount, missingCount, unobservedIds);
+  }
+}

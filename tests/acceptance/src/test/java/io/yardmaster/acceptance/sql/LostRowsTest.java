@@ -1,0 +1,77 @@
+package io.yardmaster.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.protocol.AbortTransactionsRequest;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.testing.NodeProbe;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Removes a pre-committed load's rowsets from running nodes, which the master cannot notice in
+ * time.
+ */
+class LostRowsTest {
+  private final CoordinatorClient client = TestCluster.getShared().getClient(0);
+  private final String database = TestDatabase.create().name();
+
+  @Test
+  void reportsMissingPrecommitAndUnblocksPartition() throws IOException {
+    client.executeSql(
+        "CREATE TABLE %s.t (k INT, v INT NOT NULL) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1"
+            .formatted(database));
+    waitForAllReplicas("TABLETS", "Version = 1");
+    client.executeSql("INSERT INTO %s.t VALUES (1, 1)".formatted(database));
+    long txnId =
+        client
+            .sendStreamLoad(database, "t", Map.of("two_phase_commit", "true"), "2\t2\n")
+            .path("TxnId")
+            .asLong();
+    waitForAllReplicas("REPLICA STATUS", "Status = 'OK'");
+
+    removeStagedRowsets(txnId);
+    waitForAllReplicas("REPLICA STATUS", "Status = 'PRECOMMIT_MISSING'");
+    CompletableFuture<?> commit =
+        CompletableFuture.runAsync(() -> client.finishTwoPhaseLoad(database, txnId, "commit"));
+    waitForAllReplicas("REPLICA STATUS", "Status = 'VERSION_ERROR'");
+    client.executeSql("ADMIN DISCARD LOST ROWS OF TRANSACTION " + txnId);
+    commit.join();
+
+    client.executeSql("INSERT INTO %s.t VALUES (3, 3)".formatted(database));
+    assertThat(client.executeSql("SELECT k FROM %s.t ORDER BY k".formatted(database)))
+        .extracting(row -> row.get("k"))
+        .containsExactly("1", "3");
+  }
+
+  @AfterEach
+  void dropDatabase() {
+    client.executeSql("DROP DATABASE " + database + " FORCE");
+  }
+
+  private void removeStagedRowsets(long txnId) throws IOException {
+    for (Map<String, String> node : client.executeSql("SHOW BACKENDS")) {
+      try (NodeProbe probe =
+          new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
+        probe.sendRead(
+            Request.newBuilder()
+                .setEpoch(probe.fetchNodeInfo().getEpoch())
+                .setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId)));
+      }
+    }
+  }
+
+  private void waitForAllReplicas(String listing, String condition) {
+    String sql = "SHOW %s FROM %s.t WHERE %s".formatted(listing, database, condition);
+    assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> client.executeSql(sql).size() == 3))
+        .as(sql)
+        .isTrue();
+  }
+}

@@ -1,0 +1,192 @@
+package io.yardmaster.simulator.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.yardmaster.cluster.MasterClient;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.simulator.node.NodeHost;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A pre-committed load, whose staged rowsets cannot be cloned, while its replicas are lost. */
+class PrecommitDurabilityTest extends ScriptedFixture {
+  private long txnId;
+
+  @BeforeEach
+  void precommitLoad() {
+    txnId = loadRow(/* twoPhase= */ true).txnId();
+  }
+
+  @Test
+  void tabletStaysPendingUntilCommitRestoresItsCopies() {
+    replaceDisk(voters.get(0));
+    assertThat(getRepairStatus().getPendingTabletCount()).isOne();
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
+    replaceDisk(voters.get(1));
+    assertAlert("Only a minority");
+
+    commitLoad();
+
+    assertHealthyWithRowCount(2);
+  }
+
+  @Test
+  void commitWithoutCopyFailsAndBlocksNoLoad() {
+    voters.forEach(this::replaceDisk);
+
+    assertThatThrownBy(this::commitLoad).hasMessageContaining("stays pre-committed");
+    assertLoadBecomesVisible();
+    assertAlert("abort the transaction");
+
+    getResult(getMaster().abort(Abort.newBuilder().setTxnId(txnId).build(), STEP));
+    assertHealthyWithRowCount(2);
+  }
+
+  @Test
+  void commitSucceedsOnceDiskIsRestored() {
+    voters.getFirst().backUpDisk();
+    voters.forEach(this::replaceDisk);
+    assertThatThrownBy(this::commitLoad).hasMessageContaining("stays pre-committed");
+
+    restoreDisk(voters.getFirst());
+    commitLoad();
+
+    assertHealthyWithRowCount(2);
+  }
+
+  @Test
+  void commitFailsWhileOnlyCopyIsUnreachable() {
+    replaceDisk(voters.get(0));
+    replaceDisk(voters.get(1));
+    voters.get(2).getProcess().kill();
+
+    assertThatThrownBy(this::commitLoad).hasMessageContaining("stays pre-committed");
+    assertLoadBecomesVisible();
+  }
+
+  @Test
+  void decommissionWaitsForSecondPhase() {
+    NodeHost replacement = addNode();
+    decommissionNode(voters.getFirst());
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(listVoterHosts()).containsExactlyInAnyOrderElementsOf(voters);
+
+    commitLoad();
+
+    assertHealthyWithRowCount(2);
+    assertThat(listVoterHosts()).contains(replacement);
+  }
+
+  @Test
+  void deadNodeIsReplacedAfterOtherHoldersRestarted() {
+    NodeHost replacement = addNode();
+    voters.forEach(voter -> voter.getProcess().kill());
+    voters.forEach(NodeHost::startIfDead);
+
+    cluster.destroyNode(voters.getFirst());
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts())
+        .containsExactlyInAnyOrder(voters.get(1), voters.get(2), replacement);
+  }
+
+  @Test
+  void operatorUnblocksPartitionWhoseLastCopyIsLostAfterCommit() {
+    commitAndLoseLastCopy();
+    CompletableFuture<LoadResult> laterLoad = startLoad(getServices(), /* twoPhase= */ false);
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(laterLoad.join().state()).isEqualTo(TransactionState.COMMITTED);
+    assertAlert("ADMIN DISCARD LOST ROWS OF TRANSACTION " + txnId);
+
+    discardLostRows();
+
+    assertHealthyWithRowCount(2);
+    assertLoadBecomesVisible();
+  }
+
+  @Test
+  void discardedRowsDoNotReturnWithOldDisk() {
+    voters.getFirst().backUpDisk();
+    commitAndLoseLastCopy();
+    discardLostRows();
+    scheduler.runFor(SETTLE_TIME);
+
+    restoreDisk(voters.getFirst());
+
+    assertHealthyWithRowCount(1);
+  }
+
+  @Test
+  void refusesToDiscardRowsThatAreNotLost() {
+    assertThatThrownBy(this::discardLostRows).hasMessageContaining("state=PRECOMMITTED");
+    commitWithOneCopy();
+
+    assertThatThrownBy(this::discardLostRows).hasMessageContaining("has a replica that holds them");
+  }
+
+  /** The transaction stays committed, because its clones never end. */
+  private void commitWithOneCopy() {
+    for (NodeHost node : voters.subList(0, 2)) {
+      replaceDisk(node);
+      node.setCloneDelay(Duration.ofHours(1));
+    }
+    commitLoad();
+  }
+
+  private void commitAndLoseLastCopy() {
+    commitWithOneCopy();
+    voters.getLast().wipeDisk();
+    for (NodeHost node : voters) {
+      node.getProcess().kill();
+      node.setCloneDelay(Duration.ZERO);
+      node.startIfDead();
+    }
+    scheduler.runFor(SETTLE_TIME.multipliedBy(2));
+  }
+
+  private void discardLostRows() {
+    getResult(
+        getMaster()
+            .executeAdminRequest(AdminRequest.newBuilder().setDiscardLostRowsTxnId(txnId).build()));
+  }
+
+  private void commitLoad() {
+    getResult(getMaster().commitPrecommitted(txnId, STEP));
+  }
+
+  private void replaceDisk(NodeHost node) {
+    node.wipeDisk();
+    node.startIfDead();
+    scheduler.runFor(SETTLE_TIME);
+  }
+
+  private void restoreDisk(NodeHost node) {
+    node.restoreDisk();
+    node.startIfDead();
+    scheduler.runFor(SETTLE_TIME);
+  }
+
+  private void assertAlert(String expectedText) {
+    assertThat(getRepairStatus().getAlertsList())
+        .singleElement()
+        .asString()
+        .contains("txnId=" + txnId, expectedText);
+  }
+
+  private void assertHealthyWithRowCount(int rowCount) {
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(countVisibleRows()).containsExactly(rowCount, rowCount, rowCount);
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
+    assertThat(getRepairStatus().getPendingTabletCount()).isZero();
+  }
+
+  private MasterClient getMaster() {
+    return getServices().context().master();
+  }
+}
