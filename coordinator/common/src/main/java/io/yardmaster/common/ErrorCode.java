@@ -11,6 +11,8 @@ public enum ErrorCode {
   LIMIT_EXCEEDED,
 
   AUTHENTICATION_FAILED,
+  /** The password was not checked, because too many logins have failed. */
+  LOGIN_THROTTLED,
   ACCESS_DENIED,
 
   NO_DATABASE_SELECTED,

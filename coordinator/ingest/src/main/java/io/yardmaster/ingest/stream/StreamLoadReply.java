@@ -75,6 +75,20 @@ public record StreamLoadReply(
         && RETRYABLE_CODES.contains(failure.getCode());
   }
 
+  /** For a repeated request, whose label only one of its own earlier attempts can have taken. */
+  public StreamLoadReply withDuplicateAsSuccess() {
+    return outcome instanceof Finished(LoadResult result)
+        ? new StreamLoadReply(
+            label,
+            comment,
+            twoPhase,
+            new Finished(new LoadResult(result.txnId(), result.state(), /* duplicate= */ false)),
+            rows,
+            byteCount,
+            timing)
+        : this;
+  }
+
   /** Returns Doris's reply, with the added fields ErrorCode and Retryable after a failure. */
   public byte[] toJson(@Nullable String errorUrl) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(640);

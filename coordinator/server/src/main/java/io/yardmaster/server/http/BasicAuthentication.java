@@ -63,7 +63,7 @@ public record BasicAuthentication(Authenticator authenticator) {
     return switch (failure.getCode()) {
       case AUTHENTICATION_FAILED, ACCESS_DENIED ->
           HttpReply.ofEnvelope(200, 401, "Unauthorized", failure.getMessage());
-      case OUTCOME_UNKNOWN, OVERLOADED, TIMEOUT, UNAVAILABLE, NOT_MASTER ->
+      case OUTCOME_UNKNOWN, OVERLOADED, TIMEOUT, UNAVAILABLE, NOT_MASTER, LOGIN_THROTTLED ->
           HttpReply.ofEnvelope(503, 503, "Service Unavailable", failure.getMessage());
       case INTERNAL_ERROR -> throw failure;
       default -> HttpReply.ofEnvelope(200, 1, "Error", failure.getMessage());

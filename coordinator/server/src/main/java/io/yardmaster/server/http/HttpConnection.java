@@ -227,11 +227,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
       channel.close();
     } else if (event instanceof ChannelInputShutdownEvent) {
+      notifyRouteOfClose();
       inputEnded = true; // The complete requests are still answered.
       processMessages();
     } else if (event == ClientListener.Event.DRAIN) {
       draining = true;
       channel.eventLoop().schedule(this::closeIfIdle, DRAIN_GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void notifyRouteOfClose() {
+    if (current != null) {
+      current.body.markSenderClosed();
     }
   }
 
@@ -246,6 +253,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (current != null && !current.body.isComplete()) {
       current.body.fail("The request body is truncated: the connection closed before its end");
     }
+    notifyRouteOfClose();
     unprocessed.forEach(ReferenceCountUtil::release);
     unprocessed.clear();
   }

@@ -63,6 +63,11 @@ public final class HttpReply {
     return ofJson(status, envelope.putPOJO("data", data).put("count", 0));
   }
 
+  /** Returns whether the reply tells the client to send the same request again. */
+  public boolean isRetryable() {
+    return status == 503 || headers.containsKey("retry-after");
+  }
+
   public HttpReply withStatus(int newStatus) {
     return new HttpReply(newStatus, contentType, body, headers);
   }

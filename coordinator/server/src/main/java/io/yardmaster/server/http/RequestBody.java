@@ -28,6 +28,7 @@ public final class RequestBody extends InputStream {
   private Runnable stallListener = () -> {};
   private long estimatedLength;
   private boolean complete;
+  private boolean senderClosed;
   private @Nullable String failure;
 
   /** {@code contentLength} is 0 for a chunked body. */
@@ -52,6 +53,15 @@ public final class RequestBody extends InputStream {
   /** {@code listener} runs on the reading thread when a read has waited long for the sender. */
   public synchronized void setStallListener(Runnable listener) {
     stallListener = listener;
+  }
+
+  /** Waits for up to {@code delay}, and returns whether the sender has closed its connection. */
+  public synchronized boolean awaitSenderClose(Duration delay) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + delay.toNanos();
+    while (!senderClosed && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return senderClosed;
   }
 
   /** Reads the whole body as UTF-8. */
@@ -128,6 +138,11 @@ public final class RequestBody extends InputStream {
   synchronized void fail(String message) {
     failure = message;
     freeBuffer();
+    notifyAll();
+  }
+
+  synchronized void markSenderClosed() {
+    senderClosed = true;
     notifyAll();
   }
 

@@ -39,6 +39,8 @@ record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
         "GET",
         "/rest/v2/manager/node/frontends",
         authentication.requireUser((_, _) -> listFrontends().toFuture()));
+    // Vector's health check.
+    router.addRoute("GET", "/api/bootstrap", _ -> HttpReply.ofSuccess(Map.of()).toFuture());
     HttpRoute schema =
         authentication.requireUser(
             (call, identity) -> describeSchema(getTable(call, identity)).toFuture());

@@ -17,10 +17,8 @@ import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
-import io.yardmaster.server.http.RequestBody;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -34,20 +32,6 @@ final class StreamLoadRoutes {
   private static final int ERROR_LOG_OVERHEAD = 256;
 
   private record ErrorLog(String database, String table, String user, String text) {}
-
-  private record HttpLoadBody(RequestBody body) implements LoadBody {
-    @Override
-    public InputStream openStream(Duration timeout, Runnable stallListener) {
-      body.setTimeout(timeout);
-      body.setStallListener(stallListener);
-      return body;
-    }
-
-    @Override
-    public long estimateLength() {
-      return body.estimateLength();
-    }
-  }
 
   private final StreamLoader loader;
   private final MetadataView metadata;
@@ -75,11 +59,15 @@ final class StreamLoadRoutes {
     router.addRoute(
         "PUT",
         "/api/{db}/{table}/_stream_load",
-        new KafkaConnectorRoute(authentication.requireUser(this::runLoad)));
+        new KafkaConnectorRoute(
+            (body, isRepeated) ->
+                authentication.requireUser(
+                    (call, identity) -> runLoad(call, identity, body, isRepeated))));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
 
-  private CompletableFuture<HttpReply> runLoad(HttpCall call, Identity identity) {
+  private CompletableFuture<HttpReply> runLoad(
+      HttpCall call, Identity identity, LoadBody body, boolean isRepeated) {
     if (call.findHeader("content-length")
         .or(() -> call.findHeader("transfer-encoding"))
         .isEmpty()) {
@@ -96,10 +84,11 @@ final class StreamLoadRoutes {
             table,
             identity.user(),
             call.headers(),
-            new HttpLoadBody(call.body()),
+            body,
             image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
     return loader
         .runLoad(request)
+        .thenApply(reply -> isRepeated ? reply.withDuplicateAsSuccess() : reply)
         .thenApply(reply -> toHttpReply(request, reply, call.encrypted()));
   }
 

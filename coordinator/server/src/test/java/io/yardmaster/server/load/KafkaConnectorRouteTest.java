@@ -6,45 +6,88 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.server.http.HttpReply;
+import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.server.http.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaConnectorRouteTest {
+  private static final String CONNECTOR_LABEL =
+      "label: scans__KC_0__KC_freight_scans__KC_41__KC_1700000000000";
+  private static final HttpRoute UNKNOWN_OUTCOME = _ -> HttpReply.ofText(503, "Unknown").toFuture();
+
   @ParameterizedTest
-  @CsvSource({
-    "label: scans__KC_0__KC_freight_scans__KC_41__KC_1700000000000, 200",
-    "group_commit: sync_mode, 200",
-    "label: scans-0042, 503"
-  })
+  @CsvSource({CONNECTOR_LABEL + ", 200", "group_commit: sync_mode, 200", "label: scans-0042, 503"})
   void onlyKafkaConnectorGetsUnknownOutcomeWithStatus200(String header, int expectedStatus)
       throws IOException {
+    assertThat(
+            sendLoad(
+                (_, _) -> UNKNOWN_OUTCOME, header + "\r\ntimeout: 0", /* closesOutput= */ false))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .endsWith("Unknown");
+  }
+
+  @Test
+  void repeatsRefusedLoadWithWholeBody() throws IOException {
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              byte[] bytes =
+                  body.openStream(Duration.ofMinutes(1), () -> {}).readNBytes(isRepeated ? 100 : 2);
+              return HttpReply.ofText(isRepeated ? 200 : 503, new String(bytes, UTF_8)).toFuture();
+            };
+
+    assertThat(sendLoad(attempts, CONNECTOR_LABEL, /* closesOutput= */ false))
+        .endsWith("\r\n1,Cork");
+  }
+
+  @Test
+  void stopsRepeatingOnceSenderHasClosedConnection() throws IOException {
+    assertThat(sendLoad((_, _) -> UNKNOWN_OUTCOME, CONNECTOR_LABEL, /* closesOutput= */ true))
+        .endsWith("Unknown");
+  }
+
+  @Test
+  void internalErrorHasStatus200() throws IOException {
+    HttpRoute failure = _ -> CompletableFuture.failedFuture(new IllegalStateException("defect"));
+
+    assertThat(sendLoad((_, _) -> failure, CONNECTOR_LABEL, /* closesOutput= */ false))
+        .startsWith("HTTP/1.1 200")
+        .contains("Internal Error");
+  }
+
+  private static String sendLoad(
+      KafkaConnectorRoute.AttemptFactory attempts, String headers, boolean closesOutput)
+      throws IOException {
     HttpRouter router = new HttpRouter();
-    router.addRoute(
-        "PUT", "/load", new KafkaConnectorRoute(_ -> HttpReply.ofText(503, "Unknown").toFuture()));
+    router.addRoute("PUT", "/load", new KafkaConnectorRoute(attempts));
     String request =
         String.join(
             "\r\n",
             "PUT /load HTTP/1.0",
             "Authorization: Basic cm9vdDo=",
             "User-Agent: Apache-HttpClient/4.5.13",
-            header,
-            "\r\n");
-
+            "Content-Length: 6",
+            headers,
+            "",
+            "1,Cork");
     try (HttpServer server =
             HttpServer.start(
                 Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"), router);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.setSoTimeout(60_000);
       socket.getOutputStream().write(request.getBytes(UTF_8));
-
-      assertThat(socket.getInputStream())
-          .asString(UTF_8)
-          .startsWith("HTTP/1.1 " + expectedStatus)
-          .endsWith("Unknown");
+      if (closesOutput) {
+        socket.shutdownOutput();
+      }
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 }

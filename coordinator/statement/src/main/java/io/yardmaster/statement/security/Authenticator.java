@@ -217,7 +217,7 @@ public final class Authenticator {
       if (throttle.isThrottled(identity)) {
         failureCounter.increment();
         throw createError(
-            ErrorCode.AUTHENTICATION_FAILED,
+            ErrorCode.LOGIN_THROTTLED,
             "Access denied for user %s: too many failed logins; retry in a few seconds",
             identity);
       }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadSecurityTest {
   private static Curl loader;
   private static String errorUrl;
+  private static int disposableUserCount;
 
   @BeforeAll
   static void createUsersAndPrecommittedLoad() {
@@ -37,9 +39,6 @@ class LoadSecurityTest {
       client.executeSql(
           "GRANT LOAD_PRIV, SELECT_PRIV ON guarded.%s TO %s_loader".formatted(user, user));
     }
-    // Wrong passwords go to an account of their own, because they get it throttled.
-    client.executeSql("CREATE USER guessed_loader IDENTIFIED BY 'pass:word'");
-    client.executeSql("GRANT LOAD_PRIV, SELECT_PRIV ON guarded.t TO guessed_loader");
     loader = new Curl("http://" + client.httpAddress(), "t_loader:pass:word");
     errorUrl =
         loader
@@ -77,7 +76,7 @@ class LoadSecurityTest {
       String path, String optionList, boolean needsPrivilege, String expectedText) {
     String[] options = optionList.split("\\|", -1);
 
-    assertThat(Stream.of("", "guessed_loader:wrong", "other_loader:pass:word"))
+    assertThat(Stream.of("", createDisposableUser() + ":wrong", "other_loader:pass:word"))
         .map(
             credentials ->
                 new Curl(loader.baseUrl(), credentials)
@@ -119,5 +118,34 @@ class LoadSecurityTest {
       assertThat(new Curl("http://127.0.0.1:" + server.getPort(), "").fetchText("/"))
           .startsWith(required ? "curl:" : "encrypted=false");
     }
+  }
+
+  /** Clients drop a batch that gets HTTP 200 without a status, and retry after a 503. */
+  @Test
+  void throttledLoginIsRetryable() {
+    Curl mistyped = new Curl(loader.baseUrl(), createDisposableUser() + ":wrong");
+
+    assertThat(
+            Stream.generate(() -> mistyped.fetchText("/api/backends", "-i"))
+                .limit(30)
+                .filter(reply -> reply.contains("too many failed logins"))
+                .findFirst()
+                .orElseThrow())
+        .startsWith("HTTP/1.1 503");
+  }
+
+  @Test
+  void healthCheckOfVectorNeedsNoAccount() {
+    assertThat(new Curl(loader.baseUrl(), "").fetchJson("/api/bootstrap").get("msg").asText())
+        .isEqualTo("success");
+  }
+
+  /** Wrong passwords go to an account of their own, because they get it throttled. */
+  private static String createDisposableUser() {
+    String user = "disposable_loader_" + disposableUserCount++;
+    CoordinatorClient client = TestCluster.getShared().getClient(0);
+    client.executeSql("CREATE USER %s IDENTIFIED BY 'pass:word'".formatted(user));
+    client.executeSql("GRANT LOAD_PRIV, SELECT_PRIV ON guarded.t TO " + user);
+    return user;
   }
 }
