@@ -2,6 +2,7 @@ package io.yardmaster.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
@@ -89,6 +90,16 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   @Override
   public boolean isCheckedOnRead(Path file) {
     return RocksDbStore.isTableFile(file);
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return image.featureLevel();
+  }
+
+  @Override
+  public int getMaxFormatVersion() {
+    return FeatureLevel.HIGHEST;
   }
 
   private void publishImage(MetadataImage newImage) {

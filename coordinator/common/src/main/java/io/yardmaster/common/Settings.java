@@ -71,7 +71,9 @@ public final class Settings {
     }
     if (!unknownNames.isEmpty()) {
       throw new YardmasterException(
-          ErrorCode.INVALID_SETTING, "Unknown setting: " + String.join(", ", unknownNames));
+          ErrorCode.INVALID_SETTING,
+          "Unknown setting: %s. CHANGELOG.md lists the settings that a release removed"
+              .formatted(String.join(", ", unknownNames)));
     }
   }
 }

@@ -36,6 +36,6 @@ class SettingsTest {
   @Test
   void namesUnknownSettingWithoutItsValue() {
     assertThatThrownBy(() -> Settings.of(Map.of("pasword", "secret")).validate(List.of(TIMEOUT)))
-        .hasMessage("Unknown setting: pasword");
+        .hasMessageContainingAll("Unknown setting: pasword.", "CHANGELOG.md");
   }
 }

@@ -12,6 +12,8 @@ import java.nio.file.Path;
  * @param <R> the outcome of applying one entry
  */
 public interface JournalStateMachine<R> {
+  int FIRST_FORMAT_VERSION = 1;
+
   /** The state at one journal index. */
   @FunctionalInterface
   interface Snapshot {
@@ -45,5 +47,15 @@ public interface JournalStateMachine<R> {
    */
   default boolean isCheckedOnRead(Path file) {
     return false;
+  }
+
+  /** Returns the format version that a new member must be able to read. Called on any thread. */
+  default int getFormatVersion() {
+    return FIRST_FORMAT_VERSION;
+  }
+
+  /** Returns the highest format version that this member can read. Called on any thread. */
+  default int getMaxFormatVersion() {
+    return getFormatVersion();
   }
 }

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.proto.JoinRequest;
 import io.yardmaster.consensus.proto.MemberState;
@@ -20,9 +21,11 @@ import io.yardmaster.consensus.storage.MemberRecords;
 import io.yardmaster.consensus.storage.PeerSets;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,17 +59,24 @@ final class MembershipManager implements AutoCloseable {
   private final NodeImpl node;
   private final DurableState state;
   private final MemberStateClient client;
+  private final JournalStateMachine<?> stateMachine;
+  private final Set<String> refusedAddresses = new HashSet<>();
   private final ExecutorService executor =
       SerialExecutors.createBounded(
           Thread.ofVirtual().name("journal-membership"),
           MAX_QUEUED_OPERATIONS,
           "membership changes");
 
-  MembershipManager(RaftMember member, DurableState state, MemberStateClient client) {
+  MembershipManager(
+      RaftMember member,
+      DurableState state,
+      MemberStateClient client,
+      JournalStateMachine<?> stateMachine) {
     this.member = member;
     this.node = member.node();
     this.state = state;
     this.client = client;
+    this.stateMachine = stateMachine;
   }
 
   CompletableFuture<Void> addMember(String address, MemberRole role) {
@@ -186,6 +196,7 @@ final class MembershipManager implements AutoCloseable {
     if (getPeerSets().getPeers(role).contains(peer)) {
       return;
     }
+    checkFormatVersion(address);
     // This also precedes a promotion, where the library would keep an observer's replicator, whose
     // acknowledgments do not count, and then stop it.
     removePeer(address);
@@ -193,6 +204,23 @@ final class MembershipManager implements AutoCloseable {
     switch (role) {
       case VOTER -> addVoter(peer);
       case OBSERVER -> changeConfiguration(done -> node.addLearners(List.of(peer), done));
+    }
+  }
+
+  /** An older release would join and then stop, which can cost the voters their majority (S14). */
+  private void checkFormatVersion(String address) {
+    int maxVersion =
+        Math.max(
+            JournalStateMachine.FIRST_FORMAT_VERSION,
+            client.fetchState(address).join().getMaxFormatVersion());
+    if (maxVersion < stateMachine.getFormatVersion()) {
+      String message =
+          "Cannot add %s: its release reads formatVersion=%d, and the journal has %d; upgrade it"
+              .formatted(address, maxVersion, stateMachine.getFormatVersion());
+      if (refusedAddresses.add(address)) {
+        logger.warn(message); // An observer asks by itself, repeatedly, and logs no refusal.
+      }
+      throw new YardmasterException(ErrorCode.NOT_SUPPORTED, message);
     }
   }
 

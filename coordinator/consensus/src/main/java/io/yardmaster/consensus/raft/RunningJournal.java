@@ -93,7 +93,7 @@ final class RunningJournal implements AutoCloseable {
     electionTimer =
         new ElectionTimer(
             node, state, stateClient, stalls, settings.get(ConsensusSettings.ELECTION_TIMEOUT));
-    membership = new MembershipManager(member, state, stateClient);
+    membership = new MembershipManager(member, state, stateClient, context.stateMachine());
 
     NodeOptions options = createNodeOptions();
     options.setFsm(
@@ -138,6 +138,7 @@ final class RunningJournal implements AutoCloseable {
     return state.describeMember(node.getLastAppliedLogIndex()).toBuilder()
         .setPeerId(node.getServerId().toString())
         .setLeader(node.isLeader())
+        .setMaxFormatVersion(context.stateMachine().getMaxFormatVersion())
         .build();
   }
 

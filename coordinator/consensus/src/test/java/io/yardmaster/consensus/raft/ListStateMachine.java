@@ -16,9 +16,11 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
 
   private final List<String> lines = new ArrayList<>();
   private final Path sharedFile;
+  private final int formatVersion;
 
   /** If {@code sharedFile} exists, every snapshot has a hard link to it. */
-  ListStateMachine(Path sharedFile) {
+  ListStateMachine(Path sharedFile, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.sharedFile = sharedFile;
   }
 
@@ -42,6 +44,11 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
         Files.createLink(directory.resolve(sharedFile.getFileName()), sharedFile);
       }
     };
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   @Override

@@ -44,6 +44,19 @@ class MembershipTest extends JournalFixture {
   }
 
   @Test
+  void refusesAVoterThatCannotReadTheJournal() {
+    TestMember leader = startCluster(1);
+    leader.upgradeFormat(2);
+    TestMember outdated = startNewMember(MemberRole.VOTER);
+
+    assertThatThrownBy(leader.getJournal().addMember(outdated.address, MemberRole.VOTER)::join)
+        .hasMessageContaining("reads formatVersion=1, and the journal has 2");
+
+    outdated.upgradeFormat(2);
+    runOnLeader(journal -> journal.addMember(outdated.address, MemberRole.VOTER));
+  }
+
+  @Test
   void writesContinueWhileSecondVoterCatchesUp() {
     addSlowVoterUnderWrites(40_000);
   }

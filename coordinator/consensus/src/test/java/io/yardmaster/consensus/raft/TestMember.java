@@ -13,6 +13,7 @@ import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.storage.JournalDirectory;
@@ -52,6 +53,7 @@ final class TestMember implements PeerClient {
   private volatile CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final AtomicInteger sentSnapshotCount = new AtomicInteger();
   private Settings settings;
+  private int formatVersion = JournalStateMachine.FIRST_FORMAT_VERSION;
   private NettyTransport transport;
   private volatile boolean running;
   private volatile Duration voteDelay = Duration.ZERO;
@@ -75,10 +77,17 @@ final class TestMember implements PeerClient {
     settings = settings.with(setting, text);
   }
 
+  /** Restarts the member as a release that reads and writes {@code newFormatVersion}. */
+  void upgradeFormat(int newFormatVersion) {
+    kill();
+    formatVersion = newFormatVersion;
+    start();
+  }
+
   void start() {
     MeterRegistry registry = new SimpleMeterRegistry();
     transport = NettyTransport.start(settings, registry);
-    stateMachine = new ListStateMachine(getSharedFile());
+    stateMachine = new ListStateMachine(getSharedFile(), formatVersion);
     running = true;
     journal =
         RaftJournal.start(settings, stateMachine, this, transport, registry, fatalError::complete);
