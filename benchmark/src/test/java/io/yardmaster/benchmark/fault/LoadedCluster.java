@@ -58,7 +58,13 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   static LoadedCluster start(TestCluster.Builder builder, Warehouse warehouse, TrafficShape shape) {
-    LoadedCluster loaded = new LoadedCluster(builder.enableNetworkFaults().start(), warehouse);
+    return startTraffic(builder.enableNetworkFaults().start(), warehouse, shape);
+  }
+
+  /** Takes ownership of {@code testCluster}, which must be running with network faults enabled. */
+  static LoadedCluster startTraffic(
+      TestCluster testCluster, Warehouse warehouse, TrafficShape shape) {
+    LoadedCluster loaded = new LoadedCluster(testCluster, warehouse);
     try {
       loaded.driver.createTables();
       loaded.driver.preloadRows(20);

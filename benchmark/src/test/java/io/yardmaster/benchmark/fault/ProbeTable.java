@@ -49,6 +49,14 @@ record ProbeTable(String name) {
     return reply.path("TxnId").asLong();
   }
 
+  /** Commits a two-phase load, and returns the message of the reply. */
+  static String commitLoad(CoordinatorClient client, long transactionId) {
+    return client
+        .finishTwoPhaseLoad(ProbeTable.DATABASE, transactionId, "commit")
+        .path("msg")
+        .asText();
+  }
+
   List<Long> selectIds(CoordinatorClient client) {
     return client.executeSql("SELECT id FROM " + this + " ORDER BY id").stream()
         .map(row -> Long.parseLong(row.get("id")))

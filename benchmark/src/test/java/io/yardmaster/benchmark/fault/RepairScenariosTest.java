@@ -23,9 +23,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Failures of reports and repair that were reported against comparable systems. */
-@Tag("long")
 class RepairScenariosTest {
   @Test
+  @Tag("long")
   void keepsLoadingThroughRepeatedReportStorms() {
     int nodeCount = Math.max(4, Scale.scaleCount(100));
     Warehouse warehouse =
@@ -75,6 +75,7 @@ class RepairScenariosTest {
   }
 
   @Test
+  @Tag("long")
   void failsNoQueryWhenLaggingNodeReturns() {
     try (LoadedCluster loaded = LoadedCluster.start()) {
       try (Fault _ = loaded.faults.killMember(loaded.cluster.getNodes().getFirst())) {
@@ -87,6 +88,7 @@ class RepairScenariosTest {
   }
 
   @Test
+  @Tag("long")
   void completesSlowClonesWhileVersionsKeepArriving() {
     try (LoadedCluster loaded = LoadedCluster.start(createQuickRepairBuilder())) {
       List<Member> nodes = loaded.cluster.getNodes();

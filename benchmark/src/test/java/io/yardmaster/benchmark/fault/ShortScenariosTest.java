@@ -1,0 +1,200 @@
+package io.yardmaster.benchmark.fault;
+
+import static io.yardmaster.benchmark.fault.LoadedCluster.TIMEOUT;
+import static io.yardmaster.benchmark.fault.ProbeTable.commitLoad;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.fault.Fault;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The reported failures that take seconds to reproduce. They share one cluster under traffic, whose
+ * history and replicas are checked after the last of them.
+ */
+class ShortScenariosTest {
+  private static LoadedCluster loaded;
+
+  @BeforeAll
+  static void startCluster() {
+    loaded = LoadedCluster.start();
+  }
+
+  @AfterEach
+  void dropProbeTables() {
+    loaded.getClients().getFirst().executeSql("DROP DATABASE " + ProbeTable.DATABASE + " FORCE");
+  }
+
+  @AfterAll
+  static void verifyPromisesAndStopCluster() {
+    try (LoadedCluster _ = loaded) {
+      loaded.verifyPromises();
+    }
+  }
+
+  @Test
+  void deduplicatesRetriesOfLoadsThatShareVersions() {
+    int clientCount = 200;
+    int loadsPerClient = 10;
+    List<CoordinatorClient> clients = loaded.getClients();
+    ProbeTable table = ProbeTable.create(clients.getFirst(), "t");
+
+    List<List<Long>> transactionIds =
+        Concurrency.runTasks(
+            clientCount,
+            client ->
+                IntStream.range(0, loadsPerClient)
+                    .mapToObj(
+                        sequence -> {
+                          int id = client * loadsPerClient + sequence;
+                          JsonNode reply =
+                              table.sendLoad(clients.get(client % 3), "load-" + id, id);
+                          assertThat(reply.path("Status").asText())
+                              .as(reply.toString())
+                              .isEqualTo("Success");
+                          if (sequence == client % loadsPerClient) {
+                            assertThat(
+                                    table
+                                        .sendLoad(clients.get((client + 1) % 3), "load-" + id, id)
+                                        .path("ExistingJobStatus")
+                                        .asText())
+                                .isEqualTo("FINISHED");
+                          }
+                          return reply.path("TxnId").asLong();
+                        })
+                    .toList());
+
+    int loadCount = clientCount * loadsPerClient;
+    assertThat(transactionIds.stream().flatMap(List::stream).distinct().count())
+        .isLessThan(loadCount / 4);
+    assertThat(table.selectIds(clients.getLast()))
+        .isEqualTo(LongStream.range(0, loadCount).boxed().toList());
+  }
+
+  @Test
+  void commitsPreCommittedLoadsAfterRestarts() {
+    Member receiver = loaded.getFollowers().getFirst();
+    ProbeTable table = ProbeTable.create(receiver.client(), "t");
+    List<Long> transactionIds =
+        IntStream.range(0, 3)
+            .mapToObj(id -> table.preCommitLoad(receiver.client(), "load-" + id, id))
+            .toList();
+
+    loaded.faults.killMember(receiver);
+    loaded.cluster.start();
+    loaded.faults.killMember(loaded.cluster.waitForMaster());
+    loaded.cluster.start();
+
+    assertThat(table.selectIds(receiver.client())).isEmpty();
+    for (int index = 0; index < transactionIds.size(); index++) {
+      assertThat(commitLoad(loaded.getClients().get(index), transactionIds.get(index)))
+          .contains("commit successfully");
+    }
+    assertThat(table.selectIds(receiver.client())).containsExactly(0L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALTER TABLE probe.t DROP PARTITION low, 1", "TRUNCATE TABLE probe.t, 0"})
+  void finishesCommittedLoadWhosePartitionIsRemoved(String statement, int expectedRowCount) {
+    CoordinatorClient client = loaded.getFollowers().getFirst().client();
+    ProbeTable table = ProbeTable.create(client, "t");
+    long transactionId = table.preCommitLoad(client, "spanning", 1, ProbeTable.HIGH_ID);
+
+    CompletableFuture<?> removal;
+    try (Fault _ =
+        loaded.network.blockOneWay(loaded.cluster.getCoordinators(), loaded.cluster.getNodes())) {
+      Concurrency.startTask(() -> commitLoad(client, transactionId));
+      waitForLoadState(client, "spanning", Set.of("COMMITTED"));
+      // TRUNCATE creates replicas, so it can finish only once the nodes are reachable.
+      removal = Concurrency.startTask(() -> client.executeSql(statement));
+      Polling.waitUntil(Duration.ofMillis(500), removal::isDone);
+    }
+    removal.join();
+
+    waitForLoadState(client, "spanning", Set.of("VISIBLE"));
+    assertThat(table.selectIds(client)).hasSize(expectedRowCount).doesNotContain(1L);
+    assertThat(ProbeTable.isVisible(table.sendLoad(client, "later", ProbeTable.HIGH_ID + 1)))
+        .isTrue();
+  }
+
+  @Test
+  void finishesPreCommittedLoadWhoseTableIsDropped() {
+    CoordinatorClient client = loaded.getClients().getFirst();
+    long transactionId = ProbeTable.create(client, "t").preCommitLoad(client, "prepared", 1);
+    client.executeSql("DROP TABLE probe.t");
+    ProbeTable successor = ProbeTable.create(client, "t");
+
+    commitLoad(client, transactionId);
+
+    waitForLoadState(client, "prepared", Set.of("VISIBLE", "ABORTED"));
+    assertThat(ProbeTable.isVisible(successor.sendLoad(client, "later", 2))).isTrue();
+    assertThat(successor.selectIds(client)).containsExactly(2L);
+  }
+
+  @Test
+  void replaysRacingDropsIntoIdenticalCatalogs() {
+    List<CoordinatorClient> clients = loaded.getClients();
+    List<ProbeTable> tables =
+        IntStream.range(0, 24)
+            .mapToObj(index -> ProbeTable.create(clients.getFirst(), "t" + index))
+            .toList();
+
+    for (int index = 0; index < tables.size(); index++) {
+      ProbeTable table = tables.get(index);
+      List<String> statements =
+          List.of(
+              index % 3 == 0
+                  ? "TRUNCATE TABLE " + table
+                  : "DROP TABLE " + table + (index % 3 == 1 ? " FORCE" : ""),
+              "ALTER TABLE " + table + " DROP PARTITION low",
+              "ALTER TABLE " + table + " DROP PARTITION low FORCE");
+      if (index % 6 == 0) {
+        loaded.faults.killMember(loaded.cluster.getNodes().get(index / 6)).close();
+      }
+      // A statement that loses the race is refused.
+      Concurrency.runTasks(
+          statements.size(),
+          task -> catchException(() -> clients.get(task).executeSql(statements.get(task))));
+    }
+    loaded
+        .cluster
+        .getCoordinators()
+        .forEach(member -> loaded.cluster.getProcess(member).requireRunning());
+    List<String> expectedCatalog = describeCatalog(clients.getFirst());
+    loaded.cluster.getCoordinators().forEach(loaded.faults::killMember);
+    loaded.cluster.start();
+
+    assertThat(expectedCatalog).hasSize(tables.size() / 3);
+    assertThat(clients)
+        .allSatisfy(client -> assertThat(describeCatalog(client)).isEqualTo(expectedCatalog));
+  }
+
+  private static List<String> describeCatalog(CoordinatorClient client) {
+    return client.executeSql("SHOW TABLES FROM " + ProbeTable.DATABASE).stream()
+        .flatMap(row -> row.values().stream())
+        .map(name -> client.executeSql("SHOW CREATE TABLE " + new ProbeTable(name)).toString())
+        .toList();
+  }
+
+  private static void waitForLoadState(CoordinatorClient client, String label, Set<String> states) {
+    Polling.requireWithin(
+        TIMEOUT,
+        label + " to be " + states,
+        () -> states.contains(client.fetchLoadState(ProbeTable.DATABASE, label)));
+  }
+}
