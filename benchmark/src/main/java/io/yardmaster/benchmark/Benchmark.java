@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.Traffic;
@@ -7,17 +8,19 @@ import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.driver.TrafficShape;
 import io.yardmaster.benchmark.report.CacheCounters;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
+import io.yardmaster.benchmark.report.CopyMeter;
 import io.yardmaster.benchmark.report.NodeMonitor;
 import io.yardmaster.benchmark.report.Report;
-import io.yardmaster.benchmark.report.RequestSummary;
 import io.yardmaster.benchmark.report.ResourceMeter;
 import io.yardmaster.benchmark.report.Roofline;
 import io.yardmaster.benchmark.report.Timeline;
+import io.yardmaster.benchmark.workload.LargeData;
 import io.yardmaster.benchmark.workload.Warehouse;
 import io.yardmaster.cli.cluster.MemberKind;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.history.CheckResult;
+import io.yardmaster.testing.history.Violation;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,17 +82,16 @@ final class Benchmark implements AutoCloseable {
             nodes.getFirst());
     prepareTables();
     int violationCount = 0;
-    for (Scenario scenario : options.scenarios) {
+    List<Scenario> scenarios = new ArrayList<>(options.scenarios);
+    if (scenarios.remove(Scenario.QUERY_COSTS)) {
+      violationCount += measureQueryCosts(createReport(Scenario.QUERY_COSTS, roofline));
+    }
+    if (!scenarios.isEmpty()) {
+      warmUp(options.listTrafficShapes(scenarios.getFirst()).getFirst());
+    }
+    for (Scenario scenario : scenarios) {
       for (TrafficShape shape : options.listTrafficShapes(scenario)) {
-        Report report = new Report();
-        report.putSection("profile", options.profile.toString());
-        report.putSection("scenario", scenario.toString());
-        report.putSection("seed", options.seed);
-        report.putSection("nodes", nodes.size());
-        report.putSection("tablets", warehouse.getTabletCount());
-        report.putSection("traffic", shape);
-        report.putSection("roofline", roofline);
-        violationCount += runScenario(scenario, shape, report);
+        violationCount += runScenario(scenario, shape, createReport(scenario, roofline));
       }
     }
     return violationCount;
@@ -99,28 +102,42 @@ final class Benchmark implements AutoCloseable {
     driver.close();
   }
 
+  private Report createReport(Scenario scenario, Roofline roofline) {
+    Report report = new Report();
+    report.putSection("profile", options.profile.toString());
+    report.putSection("scenario", scenario.toString());
+    report.putSection("seed", options.seed);
+    report.putSection("coordinators", deployment.coordinators().size());
+    report.putSection("nodes", nodes.size());
+    report.putSection("tablets", warehouse.getTabletCount());
+    report.putSection(
+        "large_data_rows_today",
+        warehouse.findLargeData().map(LargeData::todayRowCount).orElse(0L));
+    report.putSection("hottest_key_model", warehouse.getTables().getFirst().keyModel());
+    options.findDrawnShape().ifPresent(shape -> report.putSection("drawn_shape", shape));
+    report.putSection("roofline", roofline);
+    return report;
+  }
+
   private void prepareTables() {
     Progress.print(
         "Creating %d tables with %d tablets"
             .formatted(warehouse.getTables().size(), warehouse.getTabletCount()));
     driver.createTables();
-    Progress.print(
-        "Preloading %.0f rows".formatted(options.rowsPerTablet * warehouse.getTabletCount()));
+    Progress.print("Preloading the rows");
     driver.preloadRows(options.rowsPerTablet);
     limitCarrierThreads();
     Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
     driver.openConnections(options.getConnectionCount());
+  }
+
+  private void warmUp(TrafficShape shape) {
     Progress.print("Warming up for %d s".formatted(options.getWarmUpSeconds()));
     // Interpreted code cannot keep up with the full rates, and its backlog would outlast the
     // warm-up.
     List<Double> rateFactors = List.of(0.1, 0.5, 1.0);
     for (double factor : rateFactors) {
-      Traffic traffic =
-          driver.startTraffic(
-              options
-                  .listTrafficShapes(options.scenarios.getFirst())
-                  .getFirst()
-                  .scaleRates(factor));
+      Traffic traffic = driver.startTraffic(shape.scaleRates(factor));
       Polling.sleep(Duration.ofSeconds(options.getWarmUpSeconds()).dividedBy(rateFactors.size()));
       printErrors(traffic.stop(Duration.ofSeconds(options.drainSeconds)));
     }
@@ -133,37 +150,60 @@ final class Benchmark implements AutoCloseable {
         .setParallelism(Math.min(coreCount, MAX_CARRIER_THREAD_COUNT));
   }
 
+  private int measureQueryCosts(Report report) throws IOException {
+    Progress.print("Measuring the cost of single requests");
+    Deployment.Local local = (Deployment.Local) deployment;
+    List<ProcessHandle> members =
+        Stream.of(MemberKind.values()).flatMap(kind -> local.listProcesses(kind).stream()).toList();
+    report.putSection("query_costs", QueryCosts.measure(driver, new ResourceMeter(() -> members)));
+    int violationCount = checkAnswers(report, List.of());
+    printReport(report, Map.of());
+    return violationCount;
+  }
+
   private int runScenario(Scenario scenario, TrafficShape shape, Report report) throws IOException {
     Progress.print("Running %s for %d s: %s".formatted(scenario, options.seconds, shape));
-    ScenarioScript script = new ScenarioScript(scenario, options, deployment);
+    ScenarioScript script = new ScenarioScript(scenario, options, deployment, driver);
+    report.putSection("traffic", shape);
     Timeline timeline = measureTraffic(script, shape, report);
+    int violationCount =
+        checkAnswers(report, script.verifyNodes(report, !options.skipsReplicaAudit));
+    printReport(
+        report,
+        ImmutableMap.of(
+            "timeline", timeline.seconds(), "coordinator_timeline", timeline.coordinatorSamples()));
+    return violationCount;
+  }
 
-    CheckResult nodeCheck =
-        new CheckResult(0, 0, script.verifyNodes(report, !options.skipsReplicaAudit));
+  /** Returns the number of violations, including {@code nodeViolations}. */
+  private int checkAnswers(Report report, List<Violation> nodeViolations) {
     Progress.print("Checking the history");
-    CheckResult check = nodeCheck.plus(driver.checkHistory());
+    CheckResult check = new CheckResult(0, 0, nodeViolations).plus(driver.checkHistory());
     check.violations().stream()
         .limit(MAX_PRINTED_VIOLATION_COUNT)
         .forEach(violation -> Progress.print(violation.toString()));
     report.putSection("answers_verified", check.verifiedCount());
     report.putSection("answers_undecided", check.undecidedCount());
     report.putSection("violations", check.violations().size());
+    return check.violations().size();
+  }
 
+  /** Only the output file gets {@code fileSections}. */
+  private void printReport(Report report, Map<String, Object> fileSections) throws IOException {
     System.out.println(report.formatJson());
     if (outputFile.isPresent()) {
-      report.putSection("timeline", timeline.seconds());
-      report.putSection("coordinator_timeline", timeline.coordinatorSamples());
+      fileSections.forEach(report::putSection);
       Files.writeString(
           outputFile.get(),
           report.formatJson() + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    return check.violations().size();
   }
 
   private Timeline measureTraffic(ScenarioScript script, TrafficShape shape, Report report) {
     CacheCounters initialCacheCounters = CacheCounters.fetch(deployment.coordinators());
+    CopyMeter copyMeter = new CopyMeter(nodes);
     Map<String, ResourceMeter> meters = startResourceMeters();
     try (NodeMonitor monitor = new NodeMonitor(nodes);
         CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(deployment.coordinators());
@@ -182,10 +222,10 @@ final class Benchmark implements AutoCloseable {
       TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
       printErrors(result);
       report.putTraffic(result, samples, script.getFailedCoordinators(coordinatorMonitor));
-      if (traffic.getBackgroundRequests().getFinishedCount() > 0) {
-        report.putSection(
-            "background", RequestSummary.summarizeLog(traffic.getBackgroundRequests(), result));
-      }
+      script
+          .findRestart()
+          .ifPresent(restart -> report.putSection("recovery", restart.measureRecovery(result)));
+      report.putSection("copies", copyMeter.measureCopies(result.loads().getRowCount()));
       report.putSection(
           "cache_hit_rate",
           CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
@@ -218,7 +258,7 @@ final class Benchmark implements AutoCloseable {
   }
 
   private static void printErrors(TrafficResult result) {
-    Stream.of(result.loads(), result.queries())
+    Stream.of(result.loads(), result.queries(), result.neighbors())
         .flatMap(log -> log.getErrorKinds().stream().limit(MAX_PRINTED_ERROR_COUNT))
         .forEach(
             kind ->

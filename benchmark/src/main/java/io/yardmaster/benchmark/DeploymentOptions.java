@@ -2,9 +2,11 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.cli.MemberOptions;
 import io.yardmaster.cli.cluster.ClusterDirectory;
+import io.yardmaster.cli.cluster.ClusterSpec;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.MemberGroup;
 import io.yardmaster.cli.cluster.PortPlan;
 import io.yardmaster.cli.cluster.PortReservation;
 import io.yardmaster.testing.NodeProbe;
@@ -12,8 +14,11 @@ import io.yardmaster.testing.fault.FaultyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,6 +59,20 @@ final class DeploymentOptions {
           "Keeps the new cluster's data and logs here, instead of in a temporary directory.")
   Optional<Path> directory = Optional.empty();
 
+  @Option(
+      names = "--build",
+      paramLabel = "DIR",
+      description =
+          "Starts the cluster with the launcher and the jars of another built checkout or unpacked release.")
+  Optional<Path> build = Optional.empty();
+
+  @Option(
+      names = "--coordinator-cores",
+      paramLabel = "N",
+      description =
+          "Pins each coordinator to N cores of its own, and the nodes and the driver to the others. Needs taskset.")
+  Optional<Integer> coordinatorCoreCount = Optional.empty();
+
   @Mixin MemberOptions members = new MemberOptions();
 
   Deployment openDeployment(WorkloadOptions workload) throws IOException {
@@ -68,6 +87,9 @@ final class DeploymentOptions {
     WorkloadOptions.require(
         unsupported.isEmpty(),
         "The scenarios " + unsupported + " cannot run against given addresses");
+    WorkloadOptions.require(
+        build.isEmpty() && coordinatorCoreCount.isEmpty() && !workload.drawsShape,
+        "--build, --coordinator-cores and --drawn-shape cannot be used with given addresses");
     return connectToCluster();
   }
 
@@ -91,6 +113,13 @@ final class DeploymentOptions {
 
   private Deployment startCluster(WorkloadOptions workload) {
     Scenario scenario = workload.scenarios.getFirst();
+    WorkloadOptions.require(
+        build.isEmpty() || scenario != Scenario.RANDOM_FAULTS,
+        "random-faults needs proxies between the members, so it cannot be used with --build");
+    WorkloadOptions.require(
+        coordinatorCoreCount.isEmpty()
+            || workload.scenarios.stream().noneMatch(Scenario::restartsCoordinators),
+        "--coordinator-cores cannot be used with a scenario that restarts coordinators");
     int portCount = PortPlan.countPorts(workload.getNodeCount());
     int proxyOffset = scenario == Scenario.RANDOM_FAULTS ? portCount : 0;
     PortReservation reservation =
@@ -101,6 +130,14 @@ final class DeploymentOptions {
             .findPortPlan()
             .orElse(PortPlan.fromBasePort(reservation.getBasePort()))
             .withProxyOffset(proxyOffset);
+    ClusterSpec spec = createSpec(workload, ports);
+    Optional<CpuAffinity> affinity =
+        coordinatorCoreCount.map(
+            coreCount ->
+                new CpuAffinity(
+                    spec.coordinators().count() + spec.observerCount(),
+                    coreCount,
+                    Runtime.getRuntime().availableProcessors()));
     Path path =
         directory.orElseGet(() -> Directories.createTemporaryDirectory("yardmaster-benchmark-"));
     Progress.print(
@@ -108,13 +145,33 @@ final class DeploymentOptions {
             .formatted(workload.getNodeCount(), path));
     LocalCluster cluster =
         new LocalCluster(
-            ClusterDirectory.create(
-                path,
-                members.createSpec(workload.getNodeCount(), scenario.getNodeSettings(), ports)),
+            build.isPresent()
+                ? new ExternalBuild(build.get()).startCluster(path, spec)
+                : ClusterDirectory.create(path, spec),
             LocalCluster.Lifetime.ATTACHED);
     Optional<FaultyNetwork> network =
         proxyOffset == 0 ? Optional.empty() : Optional.of(new FaultyNetwork(cluster));
     cluster.start();
-    return new Deployment.Local(cluster, network, reservation);
+    Deployment.Local deployment = new Deployment.Local(cluster, network, reservation);
+    affinity.ifPresent(cores -> cores.pinProcesses(deployment));
+    return deployment;
+  }
+
+  /** The settings and JVM options on the command line override those of {@code workload}. */
+  private ClusterSpec createSpec(WorkloadOptions workload, PortPlan ports) {
+    ClusterSpec spec =
+        members.createSpec(
+            workload.getNodeCount(), workload.scenarios.getFirst().getNodeSettings(), ports);
+    Map<String, String> settings = new TreeMap<>(workload.getCoordinatorSettings());
+    settings.putAll(spec.coordinators().settings());
+    List<String> jvmOptions = new ArrayList<>();
+    coordinatorCoreCount.ifPresent(
+        coreCount -> jvmOptions.add("-XX:ActiveProcessorCount=" + coreCount));
+    jvmOptions.addAll(spec.coordinators().jvmOptions());
+    return new ClusterSpec(
+        new MemberGroup(spec.coordinators().count(), settings, jvmOptions),
+        spec.observerCount(),
+        spec.nodes(),
+        ports);
   }
 }

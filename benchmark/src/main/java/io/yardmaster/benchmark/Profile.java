@@ -8,7 +8,9 @@ enum Profile {
   CI(6, 3_600, new BucketCounts(8, 4, 1), 400, 30, 20),
   LOCAL(30, 18_000, new BucketCounts(16, 8, 2), 1_000, 150, 100),
   CUSTOMER(300, 180_000, new BucketCounts(48, 16, 4), 4_000, 1_500, 600),
-  TARGET(1_000, 1_000_000, new BucketCounts(48, 16, 4), 20_000, 5_000, 3_000);
+  TARGET(1_000, 1_000_000, new BucketCounts(48, 16, 4), 20_000, 5_000, 3_000),
+  /** The customer's hottest table alone, with a whole day of rows. */
+  END_OF_DAY(15, 180 * 48, new BucketCounts(48, 16, 4), 720, 270, 108);
 
   final int nodeCount;
   final int tabletCount;
@@ -35,6 +37,6 @@ enum Profile {
   /** Returns the name on the command line. */
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -16,11 +16,15 @@ enum Scenario {
   SLOW_COMPACTION,
   MASTER_KILL,
   MASTER_PAUSE,
+  RECONNECT,
+  COLD_RESTART,
   REPORT_STORM,
   NODE_KILL,
   NODE_PAUSE,
   NODE_SLOW,
   QUERY_BURST,
+  PANELS,
+  QUERY_COSTS,
   LOOK_UPS,
   ZIPF_LOOK_UPS,
   UNIQUE_QUERIES,
@@ -33,10 +37,13 @@ enum Scenario {
   LOAD_BURST,
   BACKFILL,
   BULK_LOAD,
+  LARGE_LOADS,
   DDL,
+  LARGE_DDL,
   SLOW_SENDERS,
   CONNECTION_PER_LOAD,
   TWO_PHASE,
+  CHECKPOINTS,
   INSERT,
   EXTERNAL_FAULTS,
   RANDOM_FAULTS;
@@ -50,11 +57,24 @@ enum Scenario {
     };
   }
 
-  /** Returns whether the driver must start the cluster, to configure it or to inject faults. */
+  /** Returns whether the driver must start the cluster, to control or observe its processes. */
   boolean needsOwnCluster() {
     return !getNodeSettings().isEmpty()
-        || EnumSet.of(MASTER_KILL, MASTER_PAUSE, NODE_KILL, NODE_PAUSE, NODE_SLOW, RANDOM_FAULTS)
+        || EnumSet.of(
+                MASTER_KILL,
+                MASTER_PAUSE,
+                RECONNECT,
+                COLD_RESTART,
+                QUERY_COSTS,
+                NODE_KILL,
+                NODE_PAUSE,
+                NODE_SLOW,
+                RANDOM_FAULTS)
             .contains(this);
+  }
+
+  boolean restartsCoordinators() {
+    return EnumSet.of(MASTER_KILL, RECONNECT, COLD_RESTART, RANDOM_FAULTS).contains(this);
   }
 
   /** Returns whether its cluster or its tables would distort the figures of another scenario. */
@@ -95,6 +115,8 @@ enum Scenario {
     return switch (this) {
       case BACKFILL -> Optional.of(BackgroundJob.BACKFILL);
       case BULK_LOAD -> Optional.of(BackgroundJob.BULK_LOAD);
+      case LARGE_LOADS -> Optional.of(BackgroundJob.LARGE_LOAD);
+      case LARGE_DDL -> Optional.of(BackgroundJob.LARGE_DDL);
       case DDL -> Optional.of(BackgroundJob.DDL);
       default -> Optional.empty();
     };

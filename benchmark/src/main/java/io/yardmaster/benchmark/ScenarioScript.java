@@ -1,10 +1,16 @@
 package io.yardmaster.benchmark;
 
+import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.Traffic;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Report;
+import io.yardmaster.benchmark.report.Restart;
+import io.yardmaster.cli.cluster.ClusterException;
+import io.yardmaster.cli.cluster.Directories;
+import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.fault.Fault;
 import io.yardmaster.testing.fault.FaultInjector;
@@ -26,15 +32,20 @@ final class ScenarioScript {
   private static final int BURST_QUERY_COUNT = 1500;
   private static final Duration SENDER_OUTAGE = Duration.ofMinutes(2);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final String DISK_CACHE_DIRECTORY = "result-cache";
 
   private final Scenario scenario;
   private final WorkloadOptions options;
   private final Deployment deployment;
+  private final Driver driver;
   private final Set<String> failedCoordinators = new HashSet<>();
   private Optional<FencingCheck.Result> fencingResult = Optional.empty();
+  private Optional<Restart> restart = Optional.empty();
   private boolean faultsInjected;
 
-  ScenarioScript(Scenario scenario, WorkloadOptions options, Deployment deployment) {
+  ScenarioScript(Scenario scenario, WorkloadOptions options, Deployment deployment, Driver driver) {
+    this.driver = driver;
     this.scenario = scenario;
     this.options = options;
     this.deployment = deployment;
@@ -50,6 +61,9 @@ final class ScenarioScript {
     }
     scenario.findBackgroundJob().ifPresent(traffic::startBackgroundJob);
     scenario.findReaderJob().ifPresent(traffic::startReaders);
+    if (scenario == Scenario.CHECKPOINTS) {
+      traffic.startCheckpoints();
+    }
     Polling.sleep(duration.dividedBy(3));
     try (Fault _ = startEvent(traffic)) {
       Polling.sleep(duration.dividedBy(3));
@@ -62,6 +76,10 @@ final class ScenarioScript {
     return scenario == Scenario.EXTERNAL_FAULTS
         ? monitor.getFailedCoordinators()
         : failedCoordinators;
+  }
+
+  Optional<Restart> findRestart() {
+    return restart;
   }
 
   /** After the traffic has ended, checks on the nodes that faults left no trace. */
@@ -87,6 +105,11 @@ final class ScenarioScript {
     return switch (scenario) {
       case MASTER_KILL -> injectFault(chooseMaster(), FaultInjector::killMember);
       case MASTER_PAUSE -> injectFault(chooseMaster(), FaultInjector::pauseMember);
+      case RECONNECT -> killAndReconnect(chooseMaster());
+      case COLD_RESTART -> {
+        restartWithoutCaches();
+        yield () -> {};
+      }
       case NODE_KILL -> injectFault(chooseNode(), FaultInjector::killMember);
       case NODE_PAUSE -> injectFault(chooseNode(), FaultInjector::pauseMember);
       case NODE_SLOW -> injectFault(chooseNode(), FaultInjector::slowMember);
@@ -110,6 +133,44 @@ final class ScenarioScript {
     Progress.print("Injecting the fault into " + member);
     faultsInjected = true;
     return fault.apply(new FaultInjector(getLocal().cluster()), member);
+  }
+
+  /** The clients move to the other coordinators, and return once {@code coordinator} is ready. */
+  private Fault killAndReconnect(Member coordinator) {
+    Fault fault = injectFault(coordinator, FaultInjector::killMember);
+    driver.setExcludedCoordinators(Set.of(coordinator.client().mysqlAddress()));
+    return () -> {
+      fault.close();
+      Polling.requireWithin(
+          READY_TIMEOUT, coordinator + " to be ready", () -> isReady(coordinator));
+      driver.setExcludedCoordinators(Set.of());
+    };
+  }
+
+  private static boolean isReady(Member coordinator) {
+    try {
+      return coordinator
+          .client()
+          .fetchText("/api/ready", Duration.ofSeconds(1))
+          .strip()
+          .equals("ready");
+    } catch (ClusterException _) {
+      return false;
+    }
+  }
+
+  private void restartWithoutCaches() {
+    Progress.print("Restarting all coordinators without their caches");
+    faultsInjected = true;
+    LocalCluster cluster = getLocal().cluster();
+    MemberProcess.killAll(cluster.getCoordinators().stream().map(cluster::getProcess).toList());
+    for (Member coordinator : cluster.getCoordinators()) {
+      Directories.deleteTree(coordinator.dataDirectory().resolve(DISK_CACHE_DIRECTORY));
+    }
+    cluster.getCoordinators().forEach(cluster::startMember);
+    long startNanos = DriverClock.readNanos();
+    cluster.waitForMaster();
+    restart = Optional.of(new Restart(startNanos, DriverClock.readNanos()));
   }
 
   private void injectRandomFaults(Traffic traffic, Duration duration) {

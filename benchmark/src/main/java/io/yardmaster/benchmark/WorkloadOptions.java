@@ -2,7 +2,10 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.ClientSecurity;
 import io.yardmaster.benchmark.driver.TrafficShape;
+import io.yardmaster.benchmark.workload.DrawnShape;
 import io.yardmaster.benchmark.workload.KeyModel;
+import io.yardmaster.benchmark.workload.LargeData;
+import io.yardmaster.benchmark.workload.LoadShape;
 import io.yardmaster.benchmark.workload.QueryMix;
 import io.yardmaster.benchmark.workload.Table;
 import io.yardmaster.benchmark.workload.Warehouse;
@@ -13,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
@@ -28,11 +33,57 @@ final class WorkloadOptions {
   /** Only enough to check answers while the loads run. */
   private static final double HOT_TABLE_QUERIES_PER_SECOND = 2;
 
+  /** A row's shipment index has 27 bits, and the traffic needs some of that range. */
+  private static final long MAX_TODAY_ROW_COUNT = 120_000_000;
+
+  /** No two buckets or partitions share their nodes by design. */
+  private static final Map<String, String> RANDOM_PLACEMENT_SETTINGS =
+      Map.of("placement_group_size", "1", "placement_period", "100000");
+
+  enum DataSize {
+    SMALL,
+    LARGE;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   @Option(
       names = "--profile",
       paramLabel = "NAME",
       description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
   Profile profile = Profile.LOCAL;
+
+  @Option(
+      names = "--data",
+      paramLabel = "SIZE",
+      description =
+          "small (the default), or large: five hours of traffic in today's partitions, and more kinds of queries. end-of-day is always large.")
+  DataSize dataSize = DataSize.SMALL;
+
+  @Option(
+      names = "--today-rows",
+      paramLabel = "N",
+      description = "Scales large data to this many rows in today's partitions.")
+  Optional<Long> todayRowCount = Optional.empty();
+
+  @Option(
+      names = "--key-model",
+      paramLabel = "NAME",
+      description = "Gives all tables one of: ${COMPLETION-CANDIDATES}.")
+  Optional<KeyModel> keyModel = Optional.empty();
+
+  @Option(
+      names = "--drawn-shape",
+      description = "Draws the tables, placement, loads, arrivals and query mix from --seed.")
+  boolean drawsShape;
+
+  @Option(
+      names = "--unshrunk-loads",
+      description = "Keeps the size of loads above 12,000 a minute.")
+  boolean keepsLoadSizes;
 
   @Option(
       names = "--scenario",
@@ -174,6 +225,16 @@ final class WorkloadOptions {
     require(
         tableCount.orElse(1) > 0 && extraColumnCount >= 0,
         "--tables must be positive, and --extra-columns must not be negative");
+    todayRowCount.ifPresent(
+        rowCount -> {
+          require(hasLargeData(), "--today-rows needs --data=large");
+          require(
+              rowCount > 0 && rowCount <= MAX_TODAY_ROW_COUNT,
+              "Invalid --today-rows=%d, expected 1 to %d".formatted(rowCount, MAX_TODAY_ROW_COUNT));
+        });
+    require(
+        scenarios.lastIndexOf(Scenario.QUERY_COSTS) <= 0,
+        "The scenario query-costs must be the first, since it needs empty caches");
     require(getNodeCount() >= 3, "Invalid --nodes=" + getNodeCount() + ", expected at least 3");
     require(
         !scenarios.contains(Scenario.RANDOM_FAULTS)
@@ -197,8 +258,29 @@ final class WorkloadOptions {
   }
 
   Warehouse createWarehouse() {
-    return (isHotTable() ? new Warehouse(List.of(HOT_TABLE)) : createScaledWarehouse())
-        .withExtraColumns(extraColumnCount);
+    Warehouse warehouse =
+        (isHotTable() ? new Warehouse(List.of(HOT_TABLE)) : createScaledWarehouse())
+            .withExtraColumns(extraColumnCount);
+    if (!hasLargeData()) {
+      return warehouse;
+    }
+    LargeData data =
+        profile == Profile.END_OF_DAY
+            ? LargeData.createForEndOfDay(warehouse.getTables().getFirst().keyModel())
+            : LargeData.createForRate(profile.loadsPerMinute);
+    return warehouse.withLargeData(todayRowCount.map(data::scaleTo).orElse(data));
+  }
+
+  Optional<DrawnShape> findDrawnShape() {
+    return drawsShape
+        ? Optional.of(DrawnShape.draw(seed, countProfileTables(), profile.bucketCounts))
+        : Optional.empty();
+  }
+
+  Map<String, String> getCoordinatorSettings() {
+    return findDrawnShape().filter(DrawnShape::hasRandomPlacement).isPresent()
+        ? RANDOM_PLACEMENT_SETTINGS
+        : Map.of();
   }
 
   ClientSecurity getClientSecurity() {
@@ -209,28 +291,71 @@ final class WorkloadOptions {
     int tablets = tabletCount.orElse(profile.tabletCount);
     Warehouse.BucketCounts buckets =
         bucketCounts.isEmpty()
-            ? profile.bucketCounts
+            ? findDrawnShape().map(DrawnShape::buckets).orElse(profile.bucketCounts)
             : new Warehouse.BucketCounts(
                 bucketCounts.get(0), bucketCounts.get(1), bucketCounts.get(2));
-    return tableCount
-        .map(tables -> Warehouse.createWithTableCount(tables, tablets, buckets))
-        .orElseGet(() -> Warehouse.createScaled(tablets, buckets));
+    if (tableCount.isEmpty()
+        && keyModel.isEmpty()
+        && !drawsShape
+        && profile != Profile.END_OF_DAY) {
+      return Warehouse.createScaled(tablets, buckets);
+    }
+    return Warehouse.createWithTableCount(
+        tableCount
+            .or(() -> findDrawnShape().map(DrawnShape::tableCount))
+            .orElseGet(this::countProfileTables),
+        tablets,
+        buckets,
+        keyModel
+            .map(model -> Map.of(model, 1.0))
+            .or(() -> findDrawnShape().map(DrawnShape::loadShares))
+            .orElseGet(KeyModel::getLoadShares));
+  }
+
+  private int countProfileTables() {
+    return profile == Profile.END_OF_DAY
+        ? 1
+        : Warehouse.createScaled(profile.tabletCount, profile.bucketCounts).getTables().size();
+  }
+
+  private boolean hasLargeData() {
+    return dataSize == DataSize.LARGE || profile == Profile.END_OF_DAY;
+  }
+
+  private LoadShape getLoadShape() {
+    LoadShape shape =
+        findDrawnShape()
+            .map(DrawnShape::loads)
+            .orElse(
+                profile == Profile.END_OF_DAY
+                    ? LoadShape.CUSTOMER.withoutLargeLoads()
+                    : LoadShape.CUSTOMER);
+    return keepsLoadSizes ? shape.withoutShrinking() : shape;
+  }
+
+  private QueryMix getQueryMix(Scenario scenario) {
+    return switch (scenario) {
+      case PANELS -> QueryMix.PANELS;
+      case LOOK_UPS -> QueryMix.LOOK_UPS;
+      case ZIPF_LOOK_UPS -> QueryMix.ZIPF_LOOK_UPS;
+      default ->
+          findDrawnShape()
+              .map(DrawnShape::queries)
+              .orElse(
+                  profile == Profile.END_OF_DAY
+                      ? QueryMix.PANELS_AND_LOOK_UPS
+                      : QueryMix.DASHBOARDS);
+    };
   }
 
   /**
    * Returns the traffic of each run of {@code scenario}: one per combination of the given rates.
    */
   List<TrafficShape> listTrafficShapes(Scenario scenario) {
-    QueryMix mix =
-        switch (scenario) {
-          case LOOK_UPS -> QueryMix.LOOK_UPS;
-          case ZIPF_LOOK_UPS -> QueryMix.ZIPF_LOOK_UPS;
-          default -> QueryMix.DASHBOARDS;
-        };
+    QueryMix mix = getQueryMix(scenario);
     List<TrafficShape> shapes = new ArrayList<>();
     for (double loadRate :
-        orDefault(
-            loadRates, isHotTable() || mix != QueryMix.DASHBOARDS ? 0 : profile.loadsPerMinute)) {
+        orDefault(loadRates, isHotTable() || mix.lookUpShare() == 1 ? 0 : profile.loadsPerMinute)) {
       for (double queryRate :
           orDefault(
               queryRates, isHotTable() ? HOT_TABLE_QUERIES_PER_SECOND : profile.queriesPerSecond)) {
@@ -242,6 +367,7 @@ final class WorkloadOptions {
                   queryRate,
                   mix,
                   scenario == Scenario.RANDOM_FAULTS,
+                  getLoadShape(),
                   scenario.getLoadTransport(),
                   scenario.getQueryStyle()));
         }

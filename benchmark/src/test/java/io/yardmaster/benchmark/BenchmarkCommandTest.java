@@ -39,7 +39,13 @@ class BenchmarkCommandTest {
   @Test
   void checksEveryAnswerOfRunAgainstGivenAddresses() throws IOException {
     JsonNode report =
-        runBenchmark("--scenario=external-faults", "--tablets=300", "--seconds=3").getFirst();
+        runBenchmark(
+                "--scenario=external-faults",
+                "--tablets=300",
+                "--data=large",
+                "--today-rows=20000",
+                "--seconds=3")
+            .getFirst();
 
     assertThat(report.at("/loads/count").asInt()).isPositive();
     assertThat(report.at("/loads/failed").asInt(-1)).isZero();

@@ -9,7 +9,11 @@ public enum BackgroundJob {
   /** Loads of about 40 MB into a table of their own. */
   BULK_LOAD(Duration.ZERO),
   /** Changes the columns and partitions of loaded tables, and creates and drops others. */
-  DDL(Duration.ofSeconds(1));
+  DDL(Duration.ofSeconds(1)),
+  /** Creates and drops a table with twice as many tablets as all others together. */
+  LARGE_DDL(Duration.ofSeconds(10)),
+  /** A load of 10,000 rows into the hottest table. */
+  LARGE_LOAD(Duration.ofSeconds(5));
 
   private final Duration pause;
 

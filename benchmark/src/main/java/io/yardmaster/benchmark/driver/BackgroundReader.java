@@ -63,7 +63,14 @@ record BackgroundReader(
                 ? QuerySql.formatQuery(driver.getDatabase(), query)
                 : QuerySql.formatExport(driver.getDatabase(), table));
     long firstRowNanos = DriverClock.readNanos();
-    Answer answer = QuerySql.readAnswer(query.shape(), result, this::throttleReading);
+    Answer answer =
+        QuerySql.readAnswer(
+            query.shape(),
+            result,
+            rowIndex -> {
+              throttleReading(rowIndex);
+              log.recordRows(1);
+            });
     String address = coordinator.mysqlAddress();
     driver
         .getHistory()

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** Sends one large body again and again. Not thread-safe. */
 final class BulkLoader {
   private static final Table TABLE = new Table("bulk", KeyModel.DUPLICATE, 1, 48);
-  private static final int ROW_COUNT = 500_000;
+  static final int ROW_COUNT = 500_000;
 
   private final List<CoordinatorClient> coordinators;
   private final String database;

@@ -3,6 +3,7 @@ package io.yardmaster.benchmark.driver;
 import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.benchmark.workload.LoadGenerator;
 import io.yardmaster.benchmark.workload.QueryGenerator;
+import io.yardmaster.benchmark.workload.QueryMix;
 import io.yardmaster.benchmark.workload.Table;
 import io.yardmaster.benchmark.workload.Warehouse;
 import io.yardmaster.cli.cluster.ClusterException;
@@ -11,10 +12,12 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.history.CheckResult;
 import io.yardmaster.testing.history.History;
 import io.yardmaster.testing.history.LoadRecord;
+import io.yardmaster.testing.history.Query;
 import io.yardmaster.testing.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -27,6 +30,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * The clients of one run: creates and preloads a database, sends traffic, and checks all answers.
@@ -34,7 +38,7 @@ import java.util.stream.Gatherers;
  */
 public final class Driver implements AutoCloseable {
   private static final int MIN_SET_UP_CONCURRENCY =
-      Math.max(2, Runtime.getRuntime().availableProcessors() / 3);
+      Math.max(2, Runtime.getRuntime().availableProcessors() * 2 / 3);
 
   /** A large warehouse runs on more cores than the driver's machine has. */
   private static final int TABLETS_PER_SET_UP_REQUEST = 60_000;
@@ -52,6 +56,8 @@ public final class Driver implements AutoCloseable {
   private final LoadGenerator loadGenerator;
   private final LoadSender loadSender;
   private final QuerySender querySender;
+  private final Set<Table> auditedTables;
+  private volatile long preloadEndNanos = Long.MAX_VALUE;
 
   public Driver(
       List<CoordinatorClient> coordinators, String database, Warehouse warehouse, long seed) {
@@ -70,7 +76,8 @@ public final class Driver implements AutoCloseable {
     this.security = security;
     trafficClients = security.createClients(this.coordinators, database);
     seeds = new SplittableRandom(seed);
-    loadGenerator = new LoadGenerator(warehouse);
+    loadGenerator = new LoadGenerator(warehouse, this::getSecondsSincePreload);
+    auditedTables = new LinkedHashSet<>(warehouse.getTables());
     loadSender =
         new LoadSender(
             trafficClients, database, security.createTlsContext(), loadGenerator, this::recordLoad);
@@ -91,34 +98,50 @@ public final class Driver implements AutoCloseable {
 
   public void preloadRows(double rowsPerTablet) {
     List<Supplier<Load>> plan = new ArrayList<>();
-    for (Table table : warehouse.getTables()) {
-      for (Function<RandomGenerator, Load> generator :
-          loadGenerator.planPreload(table, rowsPerTablet)) {
-        RandomGenerator random = seeds.split();
-        plan.add(() -> generator.apply(random));
-      }
+    for (Function<RandomGenerator, Load> generator : loadGenerator.planPreload(rowsPerTablet)) {
+      RandomGenerator random = seeds.split();
+      plan.add(() -> generator.apply(random));
     }
-    RequestLog log = new RequestLog();
-    runConcurrently(
-        plan,
-        load -> {
-          if (!loadSender
-              .sendLoad(
-                  load.get(),
-                  LoadTransport.KEEP_ALIVE,
-                  DriverClock.readNanos(),
-                  Optional.empty(),
-                  log)
-              .completeOnTimeout(false, PRELOAD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-              .join()) {
-            throw new ClusterException(
-                "A preload did not become visible; refusals: " + log.getErrorKinds());
-          }
-        });
+    runConcurrently(plan, load -> executeLoad(load.get()));
+    preloadEndNanos = DriverClock.readNanos();
   }
 
   public void openConnections(int connectionCount) {
     querySender.openConnections(trafficClients, connectionCount);
+  }
+
+  /**
+   * Moves the query connections of these coordinators to the others, as a load balancer does. The
+   * connections of all other coordinators return to them.
+   */
+  public void setExcludedCoordinators(Set<String> mysqlAddresses) {
+    querySender.setExcludedAddresses(mysqlAddresses);
+  }
+
+  /** Returns each kind of panel once, for today's partition of the hottest table. */
+  public List<Query> listHottestPanels() {
+    return new QueryGenerator(warehouse, loadGenerator, seeds.split(), QueryMix.PANELS, 1)
+        .listPanelsOfToday(warehouse.getTables().getFirst());
+  }
+
+  /** Returns when {@code query} is answered, and throws if it fails. */
+  public void executeQuery(Query query) {
+    RequestLog log = new RequestLog();
+    if (!querySender
+        .sendQuery(query, QueryStyle.TEXT, DriverClock.readNanos(), false, log)
+        .join()) {
+      throw new ClusterException("%s failed; refusals: %s".formatted(query, log.getErrorKinds()));
+    }
+  }
+
+  /**
+   * Inserts or updates rows in today's partition of the hottest table, and waits until they are
+   * visible.
+   */
+  public void changeHottestRows(int rowCount) {
+    executeLoad(
+        loadGenerator.generateLoadOfToday(
+            seeds.split(), warehouse.getTables().getFirst(), rowCount));
   }
 
   public Traffic startTraffic(TrafficShape shape) {
@@ -133,13 +156,15 @@ public final class Driver implements AutoCloseable {
    */
   public CheckResult checkHistory() {
     drainRequests(PRELOAD_TIMEOUT);
+    // Abandoned queries of an overloaded run would delay the audit and the next run.
+    Polling.waitUntil(PRELOAD_TIMEOUT, () -> !querySender.hasBusyConnections());
     runConcurrently(abandonedLoads, load -> history.recordLoad(resolveOutcome(load)));
     abandonedLoads.clear();
     RequestLog log = new RequestLog();
     Queue<Violation> unreadableTables = new ConcurrentLinkedQueue<>();
     long scheduledNanos = DriverClock.readNanos();
     runConcurrently(
-        warehouse.getTables(),
+        auditedTables,
         table -> {
           if (!querySender
               .sendQuery(
@@ -168,6 +193,14 @@ public final class Driver implements AutoCloseable {
     if (!Polling.waitUntil(timeout, () -> loadSender.isIdle() && querySender.isIdle())) {
       loadSender.abandonLoads();
       querySender.abandonQueries();
+    }
+  }
+
+  /** Creates {@code table} unless it exists. It is audited, but gets none of the usual traffic. */
+  void addTable(Table table) {
+    if (auditedTables.add(table)) {
+      coordinators.getFirst().executeSql(table.formatCreateStatement(database));
+      security.grantPrivileges(coordinators.getFirst(), database, table.name());
     }
   }
 
@@ -203,6 +236,23 @@ public final class Driver implements AutoCloseable {
     return querySender;
   }
 
+  private int getSecondsSincePreload() {
+    return (int)
+        Math.max(0, TimeUnit.NANOSECONDS.toSeconds(DriverClock.readNanos() - preloadEndNanos));
+  }
+
+  private void executeLoad(Load load) {
+    RequestLog log = new RequestLog();
+    if (!loadSender
+        .sendLoad(load, LoadTransport.PRELOAD, DriverClock.readNanos(), Optional.empty(), log)
+        .completeOnTimeout(false, PRELOAD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .join()) {
+      throw new ClusterException(
+          "label=%s did not become visible; refusals: %s"
+              .formatted(load.label(), log.getErrorKinds()));
+    }
+  }
+
   private void recordLoad(LoadRecord load) {
     if (load.visibleNanos() == LoadRecord.NEVER && load.sentNanos() != LoadRecord.NEVER) {
       abandonedLoads.add(load);
@@ -225,15 +275,24 @@ public final class Driver implements AutoCloseable {
   }
 
   private <T> void runConcurrently(Collection<T> items, Consumer<T> action) {
-    items.stream()
+    int threadCount =
+        Math.max(MIN_SET_UP_CONCURRENCY, warehouse.getTabletCount() / TABLETS_PER_SET_UP_REQUEST);
+    // Each thread takes from the queue, so that one slow item does not delay the start of others.
+    Queue<T> queue = new ConcurrentLinkedQueue<>(items);
+    IntStream.range(0, threadCount)
+        .boxed()
         .gather(
             Gatherers.mapConcurrent(
-                Math.max(
-                    MIN_SET_UP_CONCURRENCY,
-                    warehouse.getTabletCount() / TABLETS_PER_SET_UP_REQUEST),
-                item -> {
-                  action.accept(item);
-                  return item;
+                threadCount,
+                threadIndex -> {
+                  try {
+                    for (T item = queue.poll(); item != null; item = queue.poll()) {
+                      action.accept(item);
+                    }
+                  } finally {
+                    queue.clear();
+                  }
+                  return threadIndex;
                 }))
         .forEach(_ -> {});
   }

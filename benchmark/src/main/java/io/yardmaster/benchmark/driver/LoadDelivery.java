@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * backoff. Confined to one event loop.
  */
 final class LoadDelivery {
-  private static final long RETRY_TIMEOUT_MILLIS = 1000;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final long INITIAL_BACKOFF_MILLIS = 20;
 
   /** Receives the outcome of a delivery on its event loop. */
@@ -56,13 +56,13 @@ final class LoadDelivery {
       Load load,
       EventLoop eventLoop,
       List<LoadClient> clients,
-      Duration sendDuration,
+      Duration retryTimeout,
       RequestLog log,
       Listener listener) {
     this.load = load;
     this.eventLoop = eventLoop;
     this.clients = clients;
-    retryTimeoutMillis = sendDuration.toMillis() + RETRY_TIMEOUT_MILLIS;
+    retryTimeoutMillis = retryTimeout.toMillis();
     this.log = log;
     this.listener = listener;
   }
@@ -129,7 +129,7 @@ final class LoadDelivery {
         markVisible();
       }
       case FINISHED -> markVisible();
-      case RUNNING -> {}
+      case RUNNING, PRECOMMITTED -> {}
       case REFUSED -> {
         effectiveAttemptNanos.rem(sentNanos);
         log.recordRefusal(reply.message());
@@ -150,7 +150,7 @@ final class LoadDelivery {
       }
     } else if (openAttempts.isEmpty() || retryCount > 0) {
       long backoffMillis =
-          Math.min(RETRY_TIMEOUT_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(retryCount, 10));
+          Math.min(MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(retryCount, 10));
       scheduleRetry(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
     }
   }

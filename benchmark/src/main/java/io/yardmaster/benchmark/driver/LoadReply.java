@@ -15,6 +15,8 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
     FINISHED,
     /** Another attempt holds the label and has not finished. */
     RUNNING,
+    /** Another attempt has pre-committed the label. */
+    PRECOMMITTED,
     /** This attempt will never take effect. */
     REFUSED,
     /** The coordinator answered that this attempt may still become visible. */
@@ -43,9 +45,11 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
       case "Success" -> new LoadReply(Outcome.SUCCESS, reply.path("TxnId").asLong(), "");
       case "Label Already Exists" ->
           new LoadReply(
-              reply.path("ExistingJobStatus").asText().equals("FINISHED")
-                  ? Outcome.FINISHED
-                  : Outcome.RUNNING);
+              switch (reply.path("ExistingJobStatus").asText()) {
+                case "FINISHED" -> Outcome.FINISHED;
+                case "PRECOMMITTED" -> Outcome.PRECOMMITTED;
+                default -> Outcome.RUNNING;
+              });
       case "Fail" -> new LoadReply(Outcome.REFUSED, 0, "Fail: " + reply.path("Message").asText());
       case "Publish Timeout" -> new LoadReply(Outcome.PENDING, 0, "Publish Timeout");
       default ->

@@ -91,7 +91,7 @@ final class LoadSender implements AutoCloseable {
             load,
             lane.eventLoop(),
             lane.clients().get(transport),
-            transport.getSendDuration(),
+            transport.getRetryTimeout(),
             log,
             new LoadDelivery.Listener() {
               @Override
@@ -103,6 +103,7 @@ final class LoadSender implements AutoCloseable {
                         coordinators.get(clientIndex).mysqlAddress());
                 log.recordTiming(timing);
                 if (timing.succeeded()) {
+                  log.recordRows(load.changes().added().size());
                   generator.markAcknowledged(load);
                 }
                 outcome.complete(timing.succeeded());
@@ -110,7 +111,10 @@ final class LoadSender implements AutoCloseable {
 
               @Override
               public void onSettled(LoadDelivery settledDelivery, LoadRecord record) {
-                recorder.accept(record);
+                // No answer may contain a pre-committed load before its commit is sent.
+                if (transport != LoadTransport.PRECOMMIT) {
+                  recorder.accept(record);
+                }
                 unsettledDeliveries.remove(settledDelivery);
               }
             });

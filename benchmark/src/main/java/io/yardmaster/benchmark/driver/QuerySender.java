@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,9 @@ final class QuerySender implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore loginPermits = new Semaphore(MAX_CONCURRENT_LOGIN_COUNT);
   private final AtomicInteger openConnectionCount = new AtomicInteger();
+  private final AtomicInteger busyConnectionCount = new AtomicInteger();
+  private volatile List<CoordinatorClient> coordinators = List.of();
+  private volatile Set<String> excludedAddresses = Set.of();
   private volatile String lastConnectionError = "none";
 
   QuerySender(String database, History history) {
@@ -71,10 +76,8 @@ final class QuerySender implements AutoCloseable {
   }
 
   void openConnections(List<CoordinatorClient> coordinators, int connectionCount) {
-    for (int index = 0; index < connectionCount; index++) {
-      CoordinatorClient coordinator = coordinators.get(index % coordinators.size());
-      threads.submit(() -> serveQueries(coordinator));
-    }
+    this.coordinators = coordinators;
+    IntStream.range(0, connectionCount).forEach(index -> threads.submit(() -> serveQueries(index)));
     if (!Polling.waitUntil(QUERY_TIMEOUT, () -> openConnectionCount.get() == connectionCount)) {
       throw new ClusterException(
           "Opened %d of %d connections; last error: %s"
@@ -103,6 +106,15 @@ final class QuerySender implements AutoCloseable {
     return unfinishedQueries.isEmpty();
   }
 
+  /** Returns whether a connection is waiting for an answer, even that of an abandoned query. */
+  boolean hasBusyConnections() {
+    return busyConnectionCount.get() > 0;
+  }
+
+  void setExcludedAddresses(Set<String> mysqlAddresses) {
+    excludedAddresses = Set.copyOf(mysqlAddresses);
+  }
+
   void abandonQueries() {
     queue.clear();
     unfinishedQueries.values().forEach(request -> finishQuery(request, null));
@@ -114,13 +126,14 @@ final class QuerySender implements AutoCloseable {
   }
 
   /** Keeps one connection open, and reconnects, until the thread is interrupted. */
-  private Void serveQueries(CoordinatorClient coordinator) throws InterruptedException {
+  private Void serveQueries(int connectionIndex) throws InterruptedException {
     while (true) {
+      CoordinatorClient coordinator = chooseCoordinator(connectionIndex);
       try (Connection connection = logIn(coordinator);
           Statement statement = connection.createStatement()) {
         openConnectionCount.incrementAndGet();
         try {
-          while (!connection.isClosed()) {
+          while (!connection.isClosed() && coordinator.equals(chooseCoordinator(connectionIndex))) {
             executeQuery(queue.take(), coordinator, statement);
           }
         } finally {
@@ -129,8 +142,25 @@ final class QuerySender implements AutoCloseable {
       } catch (SQLException e) {
         lastConnectionError = e.toString();
       }
-      Thread.sleep(ThreadLocalRandom.current().nextLong(500, 3000));
+      if (coordinator.equals(chooseCoordinator(connectionIndex))) {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(500, 3000));
+      }
     }
+  }
+
+  /** Spreads the connections of excluded coordinators over the others, if there are any. */
+  private CoordinatorClient chooseCoordinator(int connectionIndex) {
+    CoordinatorClient preferred = coordinators.get(connectionIndex % coordinators.size());
+    if (!excludedAddresses.contains(preferred.mysqlAddress())) {
+      return preferred;
+    }
+    List<CoordinatorClient> others =
+        coordinators.stream()
+            .filter(other -> !excludedAddresses.contains(other.mysqlAddress()))
+            .toList();
+    return others.isEmpty()
+        ? preferred
+        : others.get(connectionIndex / coordinators.size() % others.size());
   }
 
   private Connection logIn(CoordinatorClient coordinator)
@@ -148,11 +178,14 @@ final class QuerySender implements AutoCloseable {
     if (request.answered().isDone()) {
       return;
     }
+    busyConnectionCount.incrementAndGet();
     try {
       finishQuery(request, fetchAnswer(request, coordinator, statement));
     } catch (SQLException e) {
       recordFailure(request.log(), request.query().shape().name(), e);
       retryQuery(request);
+    } finally {
+      busyConnectionCount.decrementAndGet();
     }
   }
 

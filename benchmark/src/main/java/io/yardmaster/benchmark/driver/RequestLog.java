@@ -1,11 +1,15 @@
 package io.yardmaster.benchmark.driver;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.testing.history.LoadRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 
 /** The timing of every load, or of every query, and the errors on the way. Thread-safe. */
@@ -35,16 +39,51 @@ public final class RequestLog {
 
   private final List<Timing> timings = new ArrayList<>();
   private final Map<String, ErrorKind> errorKinds = new HashMap<>();
+  private final Map<String, RequestLog> parts = new ConcurrentSkipListMap<>();
+  private final Optional<RequestLog> parent;
   private long refusalCount;
   private long connectionFailureCount;
+  private final LongAdder rowCount = new LongAdder();
+
+  RequestLog() {
+    this(Optional.empty());
+  }
+
+  private RequestLog(Optional<RequestLog> parent) {
+    this.parent = parent;
+  }
+
+  /** Returns the log of one kind of these requests. Its timings and errors also count here. */
+  public RequestLog getPart(String name) {
+    return parts.computeIfAbsent(name, _ -> new RequestLog(Optional.of(this)));
+  }
+
+  /** Returns the parts that have recorded anything, by name. */
+  public Map<String, RequestLog> getParts() {
+    return Maps.filterValues(
+        parts,
+        part ->
+            part.getFinishedCount()
+                    + part.getRowCount()
+                    + part.getRefusalCount()
+                    + part.getConnectionFailureCount()
+                > 0);
+  }
 
   synchronized void recordTiming(Timing timing) {
     timings.add(timing);
+    parent.ifPresent(log -> log.recordTiming(timing));
+  }
+
+  /** Counts rows that became visible, or that a background reader received. */
+  void recordRows(long count) {
+    rowCount.add(count);
   }
 
   /** Records an attempt that a coordinator answered with an error. */
   synchronized void recordRefusal(String message) {
     refusalCount++;
+    parent.ifPresent(log -> log.recordRefusal(message));
     String key = NUMBER.matcher(message).replaceAll("");
     if (errorKinds.size() < MAX_ERROR_KIND_COUNT || errorKinds.containsKey(key)) {
       errorKinds.merge(
@@ -57,6 +96,11 @@ public final class RequestLog {
   /** Records an attempt that got no answer. */
   synchronized void recordConnectionFailure() {
     connectionFailureCount++;
+    parent.ifPresent(RequestLog::recordConnectionFailure);
+  }
+
+  public long getRowCount() {
+    return rowCount.sum();
   }
 
   public synchronized List<Timing> getTimings() {

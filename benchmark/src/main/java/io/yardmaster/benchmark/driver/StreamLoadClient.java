@@ -48,7 +48,6 @@ import org.jspecify.annotations.Nullable;
 final class StreamLoadClient {
   private static final int MAX_CONNECTION_COUNT = 1200;
   private static final int MAX_REPLY_BYTES = 1 << 20;
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
   private static final int SLOW_BODY_PIECE_COUNT = 10;
   private static final AttributeKey<@Nullable Consumer<LoadReply>> CALLBACK =
       AttributeKey.valueOf("callback");
@@ -98,33 +97,45 @@ final class StreamLoadClient {
 
   /** Like {@link LoadClient#sendLoad}. */
   void sendLoad(Load load, LoadTransport transport, Consumer<LoadReply> callback) {
+    if (transport == LoadTransport.COMMIT) {
+      sendCommit(load.label(), callback);
+      return;
+    }
     HttpRequest request = createRequest(load.table().name() + "/_stream_load", load.label());
     HttpHeaders headers = request.headers();
     load.format().getHeaders().forEach(headers::add);
     switch (transport) {
       case NAMED_COLUMNS -> headers.add("columns", load.table().formatColumnNames());
       case CONNECTION_PER_LOAD -> HttpUtil.setKeepAlive(request, false);
-      case TWO_PHASE -> headers.add("two_phase_commit", "true");
-      case KEEP_ALIVE, SLOW_BODY, INSERT -> {}
+      case TWO_PHASE, PRECOMMIT -> headers.add("two_phase_commit", "true");
+      case KEEP_ALIVE, SLOW_BODY, COMMIT, PRELOAD, INSERT -> {}
     }
     sendRequest(
         channel -> writeRequest(channel, request, load.body(), transport.getSendDuration()),
-        transport == LoadTransport.TWO_PHASE
-            ? reply -> sendSecondPhase(load.label(), reply, callback)
-            : callback);
+        transport.getReplyTimeout(),
+        reply -> {
+          if (transport == LoadTransport.TWO_PHASE) {
+            sendSecondPhase(load.label(), reply, callback);
+          } else if (transport == LoadTransport.PRECOMMIT
+              && reply.outcome() == LoadReply.Outcome.PRECOMMITTED) {
+            callback.accept(new LoadReply(LoadReply.Outcome.FINISHED));
+          } else {
+            callback.accept(reply);
+          }
+        });
   }
 
   /** Also commits what another attempt has pre-committed, since its reply may have been lost. */
   private void sendSecondPhase(String label, LoadReply firstReply, Consumer<LoadReply> callback) {
     boolean precommitted = firstReply.outcome() == LoadReply.Outcome.SUCCESS;
-    if (!precommitted && firstReply.outcome() != LoadReply.Outcome.RUNNING) {
+    if (!precommitted
+        && firstReply.outcome() != LoadReply.Outcome.RUNNING
+        && firstReply.outcome() != LoadReply.Outcome.PRECOMMITTED) {
       callback.accept(firstReply);
       return;
     }
-    HttpRequest request = createRequest("_stream_load_2pc", label);
-    request.headers().add("txn_operation", "commit");
-    sendRequest(
-        channel -> writeRequest(channel, request, new byte[0], Duration.ZERO),
+    sendCommit(
+        label,
         reply ->
             callback.accept(
                 switch (reply.outcome()) {
@@ -134,7 +145,17 @@ final class StreamLoadClient {
                 }));
   }
 
-  private void sendRequest(Consumer<Channel> requestWriter, Consumer<LoadReply> callback) {
+  private void sendCommit(String label, Consumer<LoadReply> callback) {
+    HttpRequest request = createRequest("_stream_load_2pc", label);
+    request.headers().add("txn_operation", "commit");
+    sendRequest(
+        channel -> writeRequest(channel, request, new byte[0], Duration.ZERO),
+        LoadTransport.COMMIT.getReplyTimeout(),
+        callback);
+  }
+
+  private void sendRequest(
+      Consumer<Channel> requestWriter, Duration replyTimeout, Consumer<LoadReply> callback) {
     pool.acquire()
         .addListener(
             (FutureListener<Channel>)
@@ -149,7 +170,7 @@ final class StreamLoadClient {
                           .eventLoop()
                           .schedule(
                               () -> failRequest(channel),
-                              REPLY_TIMEOUT.toNanos(),
+                              replyTimeout.toNanos(),
                               TimeUnit.NANOSECONDS);
                   channel
                       .attr(CALLBACK)

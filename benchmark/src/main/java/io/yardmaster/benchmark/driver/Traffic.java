@@ -3,12 +3,13 @@ package io.yardmaster.benchmark.driver;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.yardmaster.benchmark.workload.Load;
-import io.yardmaster.benchmark.workload.LoadGenerator;
+import io.yardmaster.benchmark.workload.LoadShape;
 import io.yardmaster.benchmark.workload.QueryGenerator;
 import io.yardmaster.benchmark.workload.Table;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.history.Query;
+import io.yardmaster.testing.history.QueryShape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -30,7 +32,6 @@ import org.HdrHistogram.Histogram;
  * is, and latency counts from the scheduled time. Its methods belong to one controlling thread.
  */
 public final class Traffic {
-  private static final int JOB_WRITER_COUNT = 20;
   private static final double DUPLICATE_SHARE = 0.02;
   private static final Duration MAX_DUPLICATE_DELAY = Duration.ofMillis(200);
 
@@ -47,7 +48,8 @@ public final class Traffic {
   private final SplittableRandom seeds;
   private final RequestLog loads = new RequestLog();
   private final RequestLog queries = new RequestLog();
-  private final RequestLog backgroundRequests = new RequestLog();
+  private final RequestLog neighbors = new RequestLog();
+  private final RequestLog backgroundRequests = neighbors.getPart("background");
   private final Histogram lagMicros = new ConcurrentHistogram(2);
   private final List<CompletableFuture<Void>> generators = new ArrayList<>();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -68,6 +70,7 @@ public final class Traffic {
       startArrivals(
           "load-generator",
           () -> getLoadArrivalsPerSecond() * loadRateFactor,
+          shape.loadShape().arrivals()::compressNanos,
           () -> prepareLoads(random));
     }
     if (shape.queriesPerSecond() > 0) {
@@ -75,6 +78,7 @@ public final class Traffic {
       startArrivals(
           "query-generator",
           generator::getArrivalsPerSecond,
+          LongUnaryOperator.identity(),
           () -> prepareQueries(generator.generateArrival()));
     }
     for (int client = 0; client < shape.closedLoopClientCount(); client++) {
@@ -113,10 +117,7 @@ public final class Traffic {
   public void startBackgroundJob(BackgroundJob job) {
     BackgroundClient client =
         new BackgroundClient(driver, seeds.split(), stopSignal, backgroundRequests);
-    generators.add(
-        CompletableFuture.runAsync(
-            () -> client.runJob(job),
-            task -> Thread.ofPlatform().name("background-job").daemon().start(task)));
+    startGenerator("background-job", () -> client.runJob(job));
   }
 
   /** Starts the clients of {@code job}, spread over the coordinators. */
@@ -130,8 +131,10 @@ public final class Traffic {
     }
   }
 
-  public RequestLog getBackgroundRequests() {
-    return backgroundRequests;
+  /** Starts the {@link CheckpointWriters}. */
+  public void startCheckpoints() {
+    CheckpointWriters writers = new CheckpointWriters(driver, seeds.split(), neighbors);
+    startGenerator("checkpoint-writers", () -> writers.sendCheckpoints(stopSignal));
   }
 
   public RequestLog getLoads() {
@@ -161,44 +164,56 @@ public final class Traffic {
   public TrafficResult stop(Duration drainTimeout) {
     stopGenerators();
     driver.drainRequests(drainTimeout);
-    return new TrafficResult(startNanos, endNanos, loads, queries, lagMicros);
+    return new TrafficResult(startNanos, endNanos, loads, queries, neighbors, lagMicros);
   }
 
-  /** Runs a Poisson process. Each arrival is prepared first, and sent when its time has come. */
-  private void startArrivals(
-      String threadName, DoubleSupplier arrivalsPerSecond, Supplier<LongConsumer> preparation) {
-    RandomGenerator random = seeds.split();
+  private void startGenerator(String threadName, Runnable generator) {
     generators.add(
         CompletableFuture.runAsync(
-            () -> {
-              long scheduledNanos = startNanos;
-              while (stopSignal.getCount() > 0) {
-                LongConsumer arrival = preparation.get();
-                scheduledNanos +=
-                    (long) (random.nextExponential() / arrivalsPerSecond.getAsDouble() * 1e9);
-                long wakeUpNanos =
-                    arrivalsPerSecond.getAsDouble() < MIN_BATCHED_ARRIVALS_PER_SECOND
-                        ? scheduledNanos
-                        : Math.ceilDiv(scheduledNanos, BATCH_INTERVAL_NANOS) * BATCH_INTERVAL_NANOS;
-                if (Uninterruptibles.awaitUninterruptibly(
-                    stopSignal, Duration.ofNanos(wakeUpNanos - DriverClock.readNanos()))) {
-                  // A prepared load has locked its keys, so it is sent early rather than dropped.
-                  scheduledNanos = Math.min(scheduledNanos, DriverClock.readNanos());
-                }
-                lagMicros.recordValue(Math.max(0, DriverClock.readNanos() - scheduledNanos) / 1000);
-                arrival.accept(scheduledNanos);
-              }
-            },
-            task -> Thread.ofPlatform().name(threadName).daemon().start(task)));
+            generator, task -> Thread.ofPlatform().name(threadName).daemon().start(task)));
   }
 
-  /** Half of the loads arrive alone and half in jobs, so 40 loads make 21 arrivals. */
+  /**
+   * Runs a Poisson process, whose times since the start pass through {@code schedule}. Each arrival
+   * is prepared first, and sent when its time has come.
+   */
+  private void startArrivals(
+      String threadName,
+      DoubleSupplier arrivalsPerSecond,
+      LongUnaryOperator schedule,
+      Supplier<LongConsumer> preparation) {
+    RandomGenerator random = seeds.split();
+    startGenerator(
+        threadName,
+        () -> {
+          long poissonNanos = 0;
+          while (stopSignal.getCount() > 0) {
+            LongConsumer arrival = preparation.get();
+            poissonNanos +=
+                (long) (random.nextExponential() / arrivalsPerSecond.getAsDouble() * 1e9);
+            long scheduledNanos = startNanos + schedule.applyAsLong(poissonNanos);
+            long wakeUpNanos =
+                arrivalsPerSecond.getAsDouble() < MIN_BATCHED_ARRIVALS_PER_SECOND
+                    ? scheduledNanos
+                    : Math.ceilDiv(scheduledNanos, BATCH_INTERVAL_NANOS) * BATCH_INTERVAL_NANOS;
+            if (Uninterruptibles.awaitUninterruptibly(
+                stopSignal, Duration.ofNanos(wakeUpNanos - DriverClock.readNanos()))) {
+              // A prepared load has locked its keys, so it is sent early rather than dropped.
+              scheduledNanos = Math.min(scheduledNanos, DriverClock.readNanos());
+            }
+            lagMicros.recordValue(Math.max(0, DriverClock.readNanos() - scheduledNanos) / 1000);
+            arrival.accept(scheduledNanos);
+          }
+        });
+  }
+
   private double getLoadArrivalsPerSecond() {
-    return shape.loadsPerMinute() / 60 * (JOB_WRITER_COUNT + 1) / (2 * JOB_WRITER_COUNT);
+    return shape.loadsPerMinute() / 60 * shape.loadShape().arrivals().computeArrivalsPerLoad();
   }
 
   private LongConsumer prepareLoads(RandomGenerator random) {
     Table table = driver.getWarehouse().drawTable(random);
+    LoadShape loadShape = shape.loadShape();
     List<Load> arrival =
         Stream.generate(
                 () ->
@@ -207,9 +222,10 @@ public final class Traffic {
                         .generateLoad(
                             random,
                             table,
-                            LoadGenerator.drawRowCount(random, shape.loadsPerMinute()),
+                            loadShape.drawRowCount(random, shape.loadsPerMinute()),
+                            loadShape.partitions(),
                             shape.loadTransport() == LoadTransport.INSERT))
-            .limit(random.nextInt(JOB_WRITER_COUNT + 1) == 0 ? JOB_WRITER_COUNT : 1)
+            .limit(loadShape.arrivals().drawLoadCount(random))
             .toList();
     return scheduledNanos ->
         arrival.forEach(load -> sendLoad(load, scheduledNanos, drawDuplicateDelay(random)));
@@ -258,7 +274,22 @@ public final class Traffic {
             query ->
                 driver
                     .getQuerySender()
-                    .sendQuery(query, shape.queryStyle(), scheduledNanos, false, queries));
+                    .sendQuery(
+                        query,
+                        shape.queryStyle(),
+                        scheduledNanos,
+                        false,
+                        getQueryLog(query.shape())));
+  }
+
+  private RequestLog getQueryLog(QueryShape queryShape) {
+    String kind =
+        switch (queryShape) {
+          case LOOK_UP -> "point_queries";
+          case AD_HOC, AD_HOC_WEIGHT_RANGE -> "ad_hoc_queries";
+          default -> TrafficResult.PANELS;
+        };
+    return queries.getPart(kind).getPart(queryShape.name());
   }
 
   private QueryGenerator createQueryGenerator(double queriesPerSecond) {

@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark.driver;
 
+import io.yardmaster.benchmark.workload.LoadShape;
 import io.yardmaster.benchmark.workload.QueryMix;
 
 /**
@@ -17,6 +18,7 @@ public record TrafficShape(
     double queriesPerSecond,
     QueryMix queryMix,
     boolean readBack,
+    LoadShape loadShape,
     LoadTransport loadTransport,
     QueryStyle queryStyle) {
   public TrafficShape(
@@ -31,6 +33,7 @@ public record TrafficShape(
         queriesPerSecond,
         queryMix,
         readBack,
+        LoadShape.CUSTOMER,
         LoadTransport.KEEP_ALIVE,
         QueryStyle.TEXT);
   }
@@ -42,6 +45,7 @@ public record TrafficShape(
         factor * queriesPerSecond,
         queryMix,
         readBack,
+        loadShape,
         loadTransport,
         queryStyle);
   }

@@ -7,15 +7,19 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.yardmaster.benchmark.driver.RequestLog;
 import io.yardmaster.benchmark.driver.RequestLog.Timing;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The JSON line of a run: sections in the order in which they were added. Not thread-safe. */
@@ -59,6 +63,7 @@ public final class Report {
             && rowsets.levelledOff());
     putSection("loads", loads);
     putSection("queries", queries);
+    putParts(traffic);
     putFailover(traffic, failedCoordinators);
     putSection("rowsets", rowsets);
     putSection("driver_lag_ms", Percentiles.ofMicros(traffic.lagMicros()));
@@ -68,15 +73,40 @@ public final class Report {
     putSection("footprints", Maps.transformValues(samples, FootprintSummary::summarizeSamples));
   }
 
+  private void putParts(TrafficResult traffic) {
+    for (RequestLog log : List.of(traffic.queries(), traffic.neighbors())) {
+      log.getParts()
+          .forEach((name, part) -> putSection(name, RequestSummary.summarizeLog(part, traffic)));
+    }
+    Map<String, Percentiles> latencyByShape = new TreeMap<>();
+    for (RequestLog kind : traffic.queries().getParts().values()) {
+      kind.getParts()
+          .forEach(
+              (shape, log) -> latencyByShape.put(shape, Percentiles.ofTimings(log.getTimings())));
+    }
+    putSection("query_shape_ms", latencyByShape);
+    putSection(
+        "worst_5s_panel_p99_ms",
+        new LatencyWindows(traffic.getPanels().getTimings(), traffic.startNanos())
+            .findWorstP99Millis(LatencyWindows.WINDOW));
+  }
+
   private void putFailover(TrafficResult traffic, Set<String> failedCoordinators) {
     List<Timing> loads = selectSurvivorTimings(traffic.loads().getTimings(), failedCoordinators);
     putSection("longest_stall_ms", Stalls.findLongestStallMillis(loads, traffic.endNanos()));
     if (!failedCoordinators.isEmpty()) {
-      List<Timing> queries =
-          selectSurvivorTimings(traffic.queries().getTimings(), failedCoordinators);
       putSection("failed_coordinators", new TreeSet<>(failedCoordinators));
-      putSection("survivor_load_ms", Percentiles.ofTimings(loads));
-      putSection("survivor_query_ms", Percentiles.ofTimings(queries));
+      ImmutableMap.of(
+              "load", traffic.loads(), "query", traffic.queries(), "panel", traffic.getPanels())
+          .forEach(
+              (kind, log) -> {
+                List<Timing> timings = selectSurvivorTimings(log.getTimings(), failedCoordinators);
+                putSection("survivor_" + kind + "_ms", Percentiles.ofTimings(timings));
+                putSection(
+                    "worst_minute_survivor_" + kind + "_p99_ms",
+                    new LatencyWindows(timings, traffic.startNanos())
+                        .findWorstP99Millis(Duration.ofMinutes(1)));
+              });
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
  * The loads, or the queries, of a run.
  *
  * @param perSecond the requests that succeeded before the run's end, over its duration
+ * @param rowsPerSecond the rows that loads made visible, or that background readers received
  * @param failed the requests that never succeeded
  * @param refusals the attempts that were answered with an error
  * @param connectionFailures the attempts that were not answered
@@ -17,6 +18,7 @@ public record RequestSummary(
     Percentiles latencyMs,
     long count,
     double perSecond,
+    double rowsPerSecond,
     long failed,
     long refusals,
     long connectionFailures) {
@@ -27,6 +29,7 @@ public record RequestSummary(
         timings.size(),
         timings.stream().filter(timing -> timing.completedNanos() <= traffic.endNanos()).count()
             / traffic.durationSeconds(),
+        log.getRowCount() / traffic.durationSeconds(),
         timings.stream().filter(timing -> !timing.succeeded()).count(),
         log.getRefusalCount(),
         log.getConnectionFailureCount());

@@ -32,14 +32,15 @@ public final class ResourceMeter {
 
   /** Returns the usage of the processes that are running now. */
   public Usage measureUsage() {
-    List<ProcessHandle> running = processes.get();
-    long cpuNanos =
-        running.stream()
-            .mapToLong(process -> readCpuNanos(process) - initialCpuNanos.getOrDefault(process, 0L))
-            .sum();
     return new Usage(
-        (double) cpuNanos / (System.nanoTime() - startNanos),
-        running.stream().mapToLong(ResourceMeter::readMemoryKib).sum() / 1024);
+        (double) measureCpuNanos() / (System.nanoTime() - startNanos),
+        processes.get().stream().mapToLong(ResourceMeter::readMemoryKib).sum() / 1024);
+  }
+
+  public long measureCpuNanos() {
+    return processes.get().stream()
+        .mapToLong(process -> readCpuNanos(process) - initialCpuNanos.getOrDefault(process, 0L))
+        .sum();
   }
 
   private static long readCpuNanos(ProcessHandle process) {

@@ -43,11 +43,7 @@ public enum BodyFormat {
     body.append(separator.next()).append(row.parcelCount());
     body.append(separator.next()).append(row.weightGrams());
     body.append(separator.next()).append(row.auditCode());
-    body.append(separator.next()).append(date).append(' ').append(10 + row.auditCode() % 13);
-    body.append(':')
-        .append(10 + row.auditCode() % 49)
-        .append(':')
-        .append(10 + row.auditCode() % 50);
+    body.append(separator.next()).append(date).append(' ').append(Freight.formatTime(row.second()));
     body.append(separator.next());
     for (int index = 0; index < extraColumns.count(); index++) {
       body.append(',');

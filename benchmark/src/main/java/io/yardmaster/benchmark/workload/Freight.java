@@ -1,6 +1,10 @@
 package io.yardmaster.benchmark.workload;
 
+import java.math.BigInteger;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +14,8 @@ final class Freight {
   static final int DAY_COUNT = 8192;
   static final int HUB_COUNT = 100;
   static final int CUSTOMER_COUNT = 2000;
+  static final int MAX_WEIGHT_GRAMS = 70_000;
+  static final int SECONDS_PER_DAY = 86_400;
   static final Zipf HUBS = new Zipf(HUB_COUNT, 1.0);
   static final Zipf CUSTOMERS = new Zipf(CUSTOMER_COUNT, 1.0);
   static final List<String> STATUSES =
@@ -29,7 +35,37 @@ final class Freight {
   private static final List<String> DATES =
       IntStream.range(0, DAY_COUNT).mapToObj(age -> TODAY.minusDays(age).toString()).toList();
 
+  private static final List<String> TIMES =
+      IntStream.range(0, SECONDS_PER_DAY)
+          .mapToObj(
+              second -> DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofSecondOfDay(second)))
+          .toList();
+
+  private static final int SHIPMENT_BITS = 27;
+  private static final long ID_COUNT = 1L << 40;
+  private static final long ID_FACTOR = 0x9E3779B97FL;
+  private static final long INVERSE_ID_FACTOR =
+      BigInteger.valueOf(ID_FACTOR).modInverse(BigInteger.valueOf(ID_COUNT)).longValue();
+
   private Freight() {}
+
+  static String formatTime(int second) {
+    return TIMES.get(second);
+  }
+
+  /** Returns the DATETIME that is {@code second} seconds after today's midnight. */
+  static String formatTimestamp(int second) {
+    return formatDate(-Math.floorDiv(second, SECONDS_PER_DAY))
+        + " "
+        + formatTime(Math.floorMod(second, SECONDS_PER_DAY));
+  }
+
+  /** The inverse of {@link #formatTimestamp}. */
+  static int parseSecond(String timestamp) {
+    return Math.toIntExact(
+        ChronoUnit.SECONDS.between(
+            TODAY.atStartOfDay(), LocalDateTime.parse(timestamp.replace(' ', 'T'))));
+  }
 
   static String formatDate(int age) {
     return age < 0 ? TODAY.minusDays(age).toString() : DATES.get(age);
@@ -41,6 +77,11 @@ final class Freight {
 
   /** Multiplying by an odd number permutes the 40-bit integers, so ids are distinct and uniform. */
   static long getShipmentId(int age, int shipment) {
-    return (((long) age << 26 | shipment) * 0x9E3779B97FL) & ((1L << 40) - 1);
+    return (((long) age << SHIPMENT_BITS | shipment) * ID_FACTOR) & (ID_COUNT - 1);
+  }
+
+  /** Inverts {@link #getShipmentId} for today's partition. */
+  static int getShipment(long shipmentId) {
+    return (int) (shipmentId * INVERSE_ID_FACTOR);
   }
 }

@@ -1,5 +1,9 @@
 package io.yardmaster.benchmark.workload;
 
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+
 /** How a table treats rows with equal keys. */
 public enum KeyModel {
   DUPLICATE("events", 0.45, 0),
@@ -16,5 +20,10 @@ public enum KeyModel {
     this.tablePrefix = tablePrefix;
     this.loadShare = loadShare;
     this.updateShare = updateShare;
+  }
+
+  /** Returns the share of the customer's loads that goes to tables of each model. */
+  public static Map<KeyModel, Double> getLoadShares() {
+    return Maps.toMap(List.of(values()), model -> model.loadShare);
   }
 }

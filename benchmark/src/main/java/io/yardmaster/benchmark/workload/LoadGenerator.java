@@ -1,16 +1,22 @@
 package io.yardmaster.benchmark.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.yardmaster.testing.history.Row;
 import io.yardmaster.testing.history.RowChanges;
 import io.yardmaster.testing.history.RowList;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -19,63 +25,76 @@ import java.util.stream.Stream;
 /** Generates loads. Thread-safe; each thread brings its own random generator. */
 public final class LoadGenerator {
   private static final int PRELOAD_TABLETS_PER_LOAD = 400;
-  private static final int UPDATED_PARTITION_COUNT = 3;
+  private static final int PRELOAD_ROWS_PER_LOAD = 400_000;
   private static final int RECENT_DAY_COUNT = 7;
   private static final int LATE_DAY_COUNT = 31;
 
-  /**
-   * Three times the customer's rate. Above it loads shrink, so the rows per second stay the same.
-   */
-  private static final double MAX_FULL_SIZE_LOADS_PER_MINUTE = 12_000;
-
-  private static final int MIN_ROW_COUNT = 12;
-
-  private final Map<Table, List<PartitionContents>> partitions = new HashMap<>();
+  private final Warehouse warehouse;
+  private final IntSupplier elapsedSeconds;
+  private final Map<Table, List<PartitionContents>> partitions = new ConcurrentHashMap<>();
   private final AtomicLong labelCount = new AtomicLong();
 
   public LoadGenerator(Warehouse warehouse) {
+    this(warehouse, () -> 0);
+  }
+
+  /** With large data, today's event times are {@code elapsedSeconds} after its start time. */
+  public LoadGenerator(Warehouse warehouse, IntSupplier elapsedSeconds) {
+    this.warehouse = warehouse;
+    this.elapsedSeconds = elapsedSeconds;
+  }
+
+  /** Returns generators of the large loads that fill all tables. They may run concurrently. */
+  public List<Function<RandomGenerator, Load>> planPreload(double rowsPerTablet) {
+    List<Function<RandomGenerator, Load>> plan = new ArrayList<>();
+    warehouse.findLargeData().ifPresent(data -> plan.addAll(planLargeData(data)));
     for (Table table : warehouse.getTables()) {
-      partitions.put(
-          table,
-          IntStream.range(0, table.partitionCount())
-              .mapToObj(age -> new PartitionContents(table.keyModel(), age))
-              .toList());
+      int rowsPerPartition = (int) Math.ceil(rowsPerTablet * table.bucketCount());
+      IntStream.range(0, table.partitionCount())
+          .boxed()
+          .gather(
+              Gatherers.windowFixed(Math.max(1, PRELOAD_TABLETS_PER_LOAD / table.bucketCount())))
+          .forEach(
+              ages ->
+                  plan.add(
+                      random ->
+                          createLoad(
+                              random,
+                              table,
+                              ages,
+                              ages.size() * rowsPerPartition,
+                              0,
+                              BodyFormat.CSV)));
     }
-  }
-
-  /** Returns generators of the few large loads that fill every partition of {@code table}. */
-  public List<Function<RandomGenerator, Load>> planPreload(Table table, double rowsPerTablet) {
-    int rowsPerPartition = (int) Math.ceil(rowsPerTablet * table.bucketCount());
-    return IntStream.range(0, table.partitionCount())
-        .boxed()
-        .gather(Gatherers.windowFixed(Math.max(1, PRELOAD_TABLETS_PER_LOAD / table.bucketCount())))
-        .<Function<RandomGenerator, Load>>map(
-            ages ->
-                random ->
-                    createLoad(
-                        random, table, ages, ages.size() * rowsPerPartition, 0, BodyFormat.CSV))
-        .toList();
-  }
-
-  public static int drawRowCount(RandomGenerator random, double loadsPerMinute) {
-    int fullRowCount = random.nextInt(1000) == 0 ? 10_000 : random.nextInt(20, 101);
-    double scale = Math.min(1, MAX_FULL_SIZE_LOADS_PER_MINUTE / loadsPerMinute);
-    return (int) Math.max(MIN_ROW_COUNT, Math.round(fullRowCount * scale));
+    return plan;
   }
 
   public Load generateLoad(RandomGenerator random, Table table, int rowCount) {
-    return generateLoad(random, table, rowCount, /* sql= */ false);
+    return generateLoad(random, table, rowCount, LoadShape.CUSTOMER.partitions(), /* sql= */ false);
   }
 
   /** With {@code sql} the body is for INSERT; otherwise it is CSV or JSON. */
-  public Load generateLoad(RandomGenerator random, Table table, int rowCount, boolean sql) {
+  public Load generateLoad(
+      RandomGenerator random,
+      Table table,
+      int rowCount,
+      LoadShape.PartitionCounts partitionCounts,
+      boolean sql) {
     List<Integer> ages =
         table.keyModel() == KeyModel.UNIQUE
-            ? drawUpdatedAges(random, table)
-            : List.of(drawEventAge(random) % table.partitionCount());
+            ? drawUpdatedAges(random, table, partitionCounts.upsert())
+            : Stream.iterate(drawEventAge(random), age -> age + 1)
+                .limit(partitionCounts.other())
+                .map(age -> age % table.partitionCount())
+                .toList();
     BodyFormat format = random.nextBoolean() ? BodyFormat.CSV : BodyFormat.JSON;
     return createLoad(
         random, table, ages, rowCount, table.keyModel().updateShare, sql ? BodyFormat.SQL : format);
+  }
+
+  public Load generateLoadOfToday(RandomGenerator random, Table table, int rowCount) {
+    return createLoad(
+        random, table, List.of(0), rowCount, table.keyModel().updateShare, BodyFormat.CSV);
   }
 
   /** Returns a CSV load of new rows for every partition of {@code table}. */
@@ -86,6 +105,9 @@ public final class LoadGenerator {
 
   /** Lets later loads update the rows of {@code load}. */
   public void markAcknowledged(Load load) {
+    if (load.table().keyModel() == KeyModel.DUPLICATE) {
+      return;
+    }
     RowList rows = load.changes().added();
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
@@ -97,6 +119,63 @@ public final class LoadGenerator {
     return getPartition(table, age).getShipmentCount();
   }
 
+  /** Returns the current event time, which stops at midnight. Only large data has one. */
+  OptionalInt findCurrentSecond() {
+    return warehouse.findLargeData().stream()
+        .mapToInt(data -> data.startTime().toSecondOfDay() + elapsedSeconds.getAsInt())
+        .map(second -> Math.min(second, Freight.SECONDS_PER_DAY - 1))
+        .findFirst();
+  }
+
+  /** Interleaves the partitions, so that concurrent loads go to different nodes. */
+  private Collection<Function<RandomGenerator, Load>> planLargeData(LargeData data) {
+    ListMultimap<Double, Function<RandomGenerator, Load>> loadsByProgress =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    double[] shares = warehouse.computeGrowthShares();
+    for (int rank = 0; rank < shares.length; rank++) {
+      Table table = warehouse.getTables().get(rank);
+      for (int age = 0; age < Math.min(RECENT_DAY_COUNT, table.partitionCount()); age++) {
+        double rowCount =
+            shares[rank] * (age == 0 ? data.todayRowCount() : data.recentDayRowCount());
+        List<Function<RandomGenerator, Load>> loads =
+            planPartition(table, age, (int) rowCount, data.startTime().toSecondOfDay());
+        for (int index = 0; index < loads.size(); index++) {
+          loadsByProgress.put((double) index / loads.size(), loads.get(index));
+        }
+      }
+    }
+    return loadsByProgress.values();
+  }
+
+  /** The event times of today's shipments ascend evenly to {@code endSecond}. */
+  private List<Function<RandomGenerator, Load>> planPartition(
+      Table table, int age, int rowCount, long endSecond) {
+    PartitionContents partition = getPartition(table, age);
+    int firstShipment = partition.reserveShipments(rowCount);
+    int endShipment = firstShipment + rowCount;
+    IntFunction<OptionalInt> seconds =
+        shipment ->
+            age == 0
+                ? OptionalInt.of((int) (endSecond * shipment / endShipment))
+                : OptionalInt.empty();
+    return IntStream.iterate(
+            firstShipment, start -> start < endShipment, start -> start + PRELOAD_ROWS_PER_LOAD)
+        .<Function<RandomGenerator, Load>>mapToObj(
+            start -> {
+              int count = Math.min(PRELOAD_ROWS_PER_LOAD, endShipment - start);
+              return random ->
+                  formatNewRows(
+                      table, partition.generateReservedRows(random, start, count, seconds));
+            })
+        .toList();
+  }
+
+  private Load formatNewRows(Table table, RowList rows) {
+    StringBuilder body = new StringBuilder();
+    rows.stream().forEach(row -> BodyFormat.CSV.appendRow(body, row, table.extraColumns()));
+    return labelLoad(table, BodyFormat.CSV, body, new RowChanges(rows, new RowList()));
+  }
+
   private Load createLoad(
       RandomGenerator random,
       Table table,
@@ -106,11 +185,17 @@ public final class LoadGenerator {
       BodyFormat format) {
     RowChanges changes = new RowChanges();
     StringBuilder body = new StringBuilder();
+    OptionalInt currentSecond = findCurrentSecond();
     for (int index = 0; index < rowCount; index++) {
-      PartitionContents partition = getPartition(table, ages.get(index % ages.size()));
-      format.appendRow(
-          body, partition.generateRow(random, updateShare, changes), table.extraColumns());
+      int age = ages.get(index % ages.size());
+      OptionalInt second = age == 0 ? currentSecond : OptionalInt.empty();
+      Row row = getPartition(table, age).generateRow(random, updateShare, second, changes);
+      format.appendRow(body, row, table.extraColumns());
     }
+    return labelLoad(table, format, body, changes);
+  }
+
+  private Load labelLoad(Table table, BodyFormat format, StringBuilder body, RowChanges changes) {
     return new Load(
         table,
         "load-" + labelCount.incrementAndGet(),
@@ -120,7 +205,14 @@ public final class LoadGenerator {
   }
 
   private PartitionContents getPartition(Table table, int age) {
-    return requireNonNull(partitions.get(table)).get(age);
+    return partitions.computeIfAbsent(table, this::createPartitions).get(age);
+  }
+
+  private List<PartitionContents> createPartitions(Table table) {
+    boolean movesRows = warehouse.findLargeData().isPresent();
+    return IntStream.range(0, table.partitionCount())
+        .mapToObj(age -> new PartitionContents(table.keyModel(), age, movesRows))
+        .toList();
   }
 
   /** 95% of events are from today, 4% from yesterday, and 1% up to 30 days old. */
@@ -132,11 +224,12 @@ public final class LoadGenerator {
     return percentile < 99 ? 1 : random.nextInt(2, LATE_DAY_COUNT);
   }
 
-  private static List<Integer> drawUpdatedAges(RandomGenerator random, Table table) {
+  private static List<Integer> drawUpdatedAges(
+      RandomGenerator random, Table table, int partitionCount) {
     int dayCount = Math.min(RECENT_DAY_COUNT, table.partitionCount());
     return Stream.generate(() -> random.nextInt(dayCount))
         .distinct()
-        .limit(Math.min(UPDATED_PARTITION_COUNT, dayCount))
+        .limit(Math.min(partitionCount, dayCount))
         .toList();
   }
 }

@@ -14,6 +14,7 @@ public final class QueryGenerator {
   private static final int MIN_PANEL_COUNT = 4;
   private static final int MAX_PANEL_COUNT = 10;
   private static final int AD_HOC_CUSTOMER_COUNT = 5;
+  private static final int WINDOW_SECONDS = 15 * 60;
   private static final double MAX_AD_HOC_PER_SECOND = 30;
 
   /** Of 55 percentage points: 30 plain group-by, 10 with a join, 15 top-N. */
@@ -25,6 +26,17 @@ public final class QueryGenerator {
               Collections.nCopies(2, QueryShape.REGIONS_OF_CUSTOMER),
               Collections.nCopies(3, QueryShape.TOP_CUSTOMERS_OF_HUB))
           .flatMap(List::stream)
+          .toList();
+
+  private static final List<QueryShape> LARGE_DATA_PANEL_SHAPES =
+      Stream.concat(
+              PANEL_SHAPES.stream(),
+              Stream.of(
+                  QueryShape.RECENT_STATUSES_OF_HUB,
+                  QueryShape.RECENT_HUBS,
+                  QueryShape.DISTINCT_CUSTOMERS_BY_HUB,
+                  QueryShape.OLDEST_OF_STATUS_BY_HUB,
+                  QueryShape.LATEST_ROWS_OF_HUB))
           .toList();
 
   private final Warehouse warehouse;
@@ -45,9 +57,8 @@ public final class QueryGenerator {
     this.loads = loads;
     this.random = random;
     this.mix = mix;
-    adHocRate =
-        mix == QueryMix.DASHBOARDS ? Math.min(MAX_AD_HOC_PER_SECOND, 0.05 * queriesPerSecond) : 0;
-    lookUpRate = (queriesPerSecond - adHocRate) * (mix == QueryMix.DASHBOARDS ? 40.0 / 95 : 1);
+    adHocRate = Math.min(MAX_AD_HOC_PER_SECOND, mix.adHocShare() * queriesPerSecond);
+    lookUpRate = (queriesPerSecond - adHocRate) * mix.lookUpShare() / (1 - mix.adHocShare());
     dashboardRate =
         (queriesPerSecond - adHocRate - lookUpRate) / ((MIN_PANEL_COUNT + MAX_PANEL_COUNT) / 2.0);
   }
@@ -85,38 +96,82 @@ public final class QueryGenerator {
         load.table().name(), QueryShape.LOOK_UP, List.of(row.shipment()), row.age(), row.age());
   }
 
+  /** Returns each kind of panel once, for today's partition and the most frequent filter value. */
+  public List<Query> listPanelsOfToday(Table table) {
+    return getPanelShapes().stream()
+        .distinct()
+        .map(shape -> createPanel(table, shape, 0, 0))
+        .toList();
+  }
+
   private Query generateLookUp(Table table) {
     int age = drawRecentAge(table);
     int shipmentCount = Math.max(1, loads.getShipmentCount(table, age));
     // A log-uniform draw is Zipf with exponent 1, and needs no table for a count that keeps
     // growing.
     int shipment =
-        mix == QueryMix.ZIPF_LOOK_UPS
+        mix.hasZipfKeys()
             ? (int) Math.pow(shipmentCount + 1, random.nextDouble()) - 1
             : random.nextInt(shipmentCount);
     return new Query(table.name(), QueryShape.LOOK_UP, List.of(shipment), age, age);
   }
 
   private Query generatePanel(Table table) {
-    QueryShape shape = PANEL_SHAPES.get(random.nextInt(PANEL_SHAPES.size()));
+    QueryShape shape = getPanelShapes().get(random.nextInt(getPanelShapes().size()));
     int filterValue =
         switch (shape.getFilter()) {
           case HUB -> Freight.HUBS.drawRank(random);
           case CUSTOMER -> Freight.CUSTOMERS.drawRank(random);
+          case STATUS -> random.nextInt(Freight.STATUSES.size());
           default -> 0;
         };
-    return new Query(table.name(), shape, List.of(filterValue), 0, drawRecentAge(table));
+    return createPanel(table, shape, filterValue, drawRecentAge(table));
   }
 
-  /** There are 10^14 sets of customers, so not even a partition's share of the result repeats. */
+  private Query createPanel(Table table, QueryShape shape, int filterValue, int maxAge) {
+    List<Integer> filterValues = List.of(filterValue);
+    return switch (shape) {
+      case RECENT_STATUSES_OF_HUB, RECENT_HUBS -> {
+        int endSecond = loads.findCurrentSecond().orElseThrow() + 1;
+        yield new Query(
+            table.name(), shape, filterValues, 0, 0, endSecond - WINDOW_SECONDS, endSecond);
+      }
+      case OLDEST_OF_STATUS_BY_HUB, LATEST_ROWS_OF_HUB ->
+          new Query(table.name(), shape, filterValues, 0, 0);
+      default -> new Query(table.name(), shape, filterValues, 0, maxAge);
+    };
+  }
+
+  private List<QueryShape> getPanelShapes() {
+    return warehouse.findLargeData().isPresent() ? LARGE_DATA_PANEL_SHAPES : PANEL_SHAPES;
+  }
+
+  /**
+   * There are 10^14 sets of customers and 10^9 weight ranges, so not even a partition's share of
+   * the result repeats.
+   */
   public Query generateAdHocQuery(Table table) {
+    if (warehouse.findLargeData().isPresent() && random.nextBoolean()) {
+      int[] bounds = random.ints(2, 0, Freight.MAX_WEIGHT_GRAMS).sorted().toArray();
+      return new Query(
+          table.name(),
+          QueryShape.AD_HOC_WEIGHT_RANGE,
+          List.of(0),
+          0,
+          drawAdHocAge(table),
+          bounds[0],
+          bounds[1] + 1);
+    }
     List<Integer> customers =
         Stream.generate(() -> random.nextInt(Freight.CUSTOMER_COUNT))
             .distinct()
             .limit(AD_HOC_CUSTOMER_COUNT)
             .toList();
-    int dayCount = Math.min(table.partitionCount(), random.nextInt(30, 181));
-    return new Query(table.name(), QueryShape.AD_HOC, customers, 0, dayCount - 1);
+    return new Query(table.name(), QueryShape.AD_HOC, customers, 0, drawAdHocAge(table));
+  }
+
+  private int drawAdHocAge(Table table) {
+    return Math.min(table.partitionCount(), random.nextInt(30, 181)) - 1;
   }
 
   private int drawRecentAge(Table table) {

@@ -6,13 +6,16 @@ import io.yardmaster.testing.history.Dimension;
 import io.yardmaster.testing.history.Query;
 import io.yardmaster.testing.history.QueryShape;
 import io.yardmaster.testing.history.RankedGroup;
+import io.yardmaster.testing.history.Row;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 
 /** Turns a {@link Query} into SQL, and its result set into an {@link Answer}. */
 public final class QuerySql {
@@ -75,28 +78,59 @@ public final class QuerySql {
           + valueFormat.apply(
               Freight.getShipmentId(query.minAge(), query.filterValues().getFirst()));
     }
+    where += formatConditions(query, valueFormat);
+    String limit = " LIMIT " + QueryShape.TOP_GROUP_COUNT;
+    if (query.shape() == QueryShape.LATEST_ROWS_OF_HUB) {
+      return "SELECT shipment_id, event_time, parcel_count, weight_grams, audit_code"
+          + from
+          + where
+          + " ORDER BY event_time DESC, audit_code DESC"
+          + limit;
+    }
     String key = getColumn(query.shape().getGrouping());
-    StringBuilder sql =
-        new StringBuilder("SELECT ").append(key).append(", ").append(MEASURES).append(from);
-    if (query.shape().getGrouping() == Dimension.REGION) {
-      sql.append(" JOIN ").append(database).append(".hubs ON hub_id = id");
+    String select = "SELECT " + key + ", " + MEASURES;
+    String grouping = where + " GROUP BY " + key;
+    return switch (query.shape()) {
+      case REGIONS_OF_CUSTOMER ->
+          select + from + " JOIN " + database + ".hubs ON hub_id = id" + grouping;
+      case TOP_CUSTOMERS_OF_HUB ->
+          select + from + grouping + " ORDER BY weight DESC, " + key + limit;
+      case DISTINCT_CUSTOMERS_BY_HUB ->
+          select + ", COUNT(DISTINCT customer_id) AS customers" + from + grouping;
+      case OLDEST_OF_STATUS_BY_HUB -> select + ", MIN(event_time) AS oldest" + from + grouping;
+      default -> select + from + grouping;
+    };
+  }
+
+  private static String formatConditions(Query query, Function<Object, String> valueFormat) {
+    QueryShape shape = query.shape();
+    StringJoiner conditions = new StringJoiner(" AND ");
+    if (shape != QueryShape.RECENT_HUBS) {
+      conditions.add(
+          "event_date BETWEEN "
+              + valueFormat.apply(Freight.formatDate(query.maxAge()))
+              + " AND "
+              + valueFormat.apply(Freight.formatDate(query.minAge())));
     }
-    sql.append(where).append("event_date BETWEEN ");
-    sql.append(valueFormat.apply(Freight.formatDate(query.maxAge()))).append(" AND ");
-    sql.append(valueFormat.apply(Freight.formatDate(query.minAge())));
-    if (query.shape().getFilter() != Dimension.CONSTANT) {
-      sql.append(" AND ")
-          .append(getColumn(query.shape().getFilter()))
-          .append(formatComparison(query.filterValues(), valueFormat));
+    if (shape.getFilter() != Dimension.CONSTANT) {
+      List<String> values =
+          query.filterValues().stream()
+              .map(value -> valueFormat.apply(toSqlValue(shape.getFilter(), value)))
+              .toList();
+      conditions.add(
+          getColumn(shape.getFilter())
+              + (values.size() == 1
+                  ? " = " + values.getFirst()
+                  : " IN (" + String.join(", ", values) + ")"));
     }
-    sql.append(" GROUP BY ").append(key);
-    if (query.shape() == QueryShape.TOP_CUSTOMERS_OF_HUB) {
-      sql.append(" ORDER BY weight DESC, ")
-          .append(key)
-          .append(" LIMIT ")
-          .append(QueryShape.TOP_GROUP_COUNT);
+    if (shape.getRange() != Dimension.CONSTANT) {
+      String column = getColumn(shape.getRange());
+      conditions.add(
+          column + " >= " + valueFormat.apply(toSqlValue(shape.getRange(), query.rangeStart())));
+      conditions.add(
+          column + " < " + valueFormat.apply(toSqlValue(shape.getRange(), query.rangeEnd())));
     }
-    return sql.toString();
+    return conditions.toString();
   }
 
   public static Answer readAnswer(QueryShape shape, ResultSet result) throws SQLException {
@@ -110,38 +144,55 @@ public final class QuerySql {
     List<RankedGroup> ranking = new ArrayList<>();
     for (int rowIndex = 0; result.next(); rowIndex++) {
       rowListener.accept(rowIndex);
-      int key =
-          switch (shape.getGrouping()) {
-            case AGE -> Freight.parseAge(result.getString(1));
-            case STATUS -> Freight.STATUSES.indexOf(result.getString(1));
-            case ATTRIBUTES ->
-                Dimension.combineAttributes(
-                    result.getInt(1),
-                    result.getInt(2),
-                    Freight.STATUSES.indexOf(result.getString(6)));
-            default -> result.getInt(1);
-          };
-      long rowCount = shape == QueryShape.LOOK_UP ? 1 : result.getLong(2);
-      long weightGrams = result.getLong(4);
+      int key = readKey(shape.getGrouping(), result);
+      boolean isTableRow = shape == QueryShape.LOOK_UP || shape == QueryShape.LATEST_ROWS_OF_HUB;
+      long rowCount = isTableRow ? 1 : result.getLong(2);
       digest =
           digest.plus(
-              Digest.ofGroup(key, rowCount, result.getLong(3), weightGrams, result.getLong(5)));
-      if (shape == QueryShape.TOP_CUSTOMERS_OF_HUB) {
-        ranking.add(new RankedGroup(key, weightGrams));
-      }
+              Digest.ofGroup(
+                  key, rowCount, result.getLong(3), result.getLong(4), result.getLong(5)));
+      readScore(shape, result).ifPresent(score -> ranking.add(new RankedGroup(key, score)));
+    }
+    if (!shape.isTopN()) {
+      Collections.sort(ranking);
     }
     return new Answer(digest, List.copyOf(ranking));
+  }
+
+  private static int readKey(Dimension grouping, ResultSet result) throws SQLException {
+    return switch (grouping) {
+      case AGE -> Freight.parseAge(result.getString(1));
+      case STATUS -> Freight.STATUSES.indexOf(result.getString(1));
+      case SHIPMENT -> Freight.getShipment(result.getLong(1));
+      case ATTRIBUTES ->
+          Dimension.combineAttributes(
+              result.getInt(1), result.getInt(2), Freight.STATUSES.indexOf(result.getString(6)));
+      default -> result.getInt(1);
+    };
+  }
+
+  private static OptionalLong readScore(QueryShape shape, ResultSet result) throws SQLException {
+    return switch (shape) {
+      case TOP_CUSTOMERS_OF_HUB -> OptionalLong.of(result.getLong(4));
+      case DISTINCT_CUSTOMERS_BY_HUB -> OptionalLong.of(result.getLong(6));
+      case OLDEST_OF_STATUS_BY_HUB -> OptionalLong.of(Freight.parseSecond(result.getString(6)));
+      case LATEST_ROWS_OF_HUB ->
+          OptionalLong.of(
+              Row.computeRecency(Freight.parseSecond(result.getString(2)), result.getLong(5)));
+      default -> OptionalLong.empty();
+    };
   }
 
   private static String formatLiteral(Object value) {
     return value instanceof String ? "'" + value + "'" : value.toString();
   }
 
-  private static String formatComparison(
-      List<Integer> values, Function<Object, String> valueFormat) {
-    return values.size() == 1
-        ? " = " + valueFormat.apply(values.getFirst())
-        : values.stream().map(valueFormat).collect(Collectors.joining(", ", " IN (", ")"));
+  private static Object toSqlValue(Dimension dimension, int value) {
+    return switch (dimension) {
+      case STATUS -> Freight.STATUSES.get(value);
+      case SECOND -> Freight.formatTimestamp(value);
+      default -> value;
+    };
   }
 
   private static String getColumn(Dimension dimension) {
@@ -151,6 +202,8 @@ public final class QuerySql {
       case REGION -> "region_id";
       case CUSTOMER -> "customer_id";
       case STATUS -> "status";
+      case WEIGHT -> "weight_grams";
+      case SECOND -> "event_time";
       case CONSTANT, SHIPMENT, ATTRIBUTES ->
           throw new IllegalArgumentException("No column holds dimension=" + dimension);
     };

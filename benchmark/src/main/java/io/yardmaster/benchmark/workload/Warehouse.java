@@ -3,10 +3,12 @@ package io.yardmaster.benchmark.workload;
 import com.google.errorprone.annotations.Immutable;
 import io.yardmaster.testing.history.Dimension;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,8 +28,14 @@ public final class Warehouse {
 
   private final List<Table> tables;
   private final Zipf popularity;
+  private final Optional<LargeData> largeData;
 
   public Warehouse(List<Table> tables) {
+    this(tables, Optional.empty());
+  }
+
+  private Warehouse(List<Table> tables, Optional<LargeData> largeData) {
+    this.largeData = largeData;
     this.tables = List.copyOf(tables);
     this.popularity = new Zipf(tables.size(), TABLE_SKEW);
   }
@@ -54,7 +62,7 @@ public final class Warehouse {
           Collections.nCopies(tableCount, new SizeClass(1, partitionCount, size.bucketCount())));
       remainingTablets -= tableCount * tabletsPerTable;
     }
-    return new Warehouse(assignKeyModels(sizes));
+    return new Warehouse(assignKeyModels(sizes, KeyModel.getLoadShares()));
   }
 
   /**
@@ -62,7 +70,7 @@ public final class Warehouse {
    * partitions as make about {@code tabletCount} tablets.
    */
   public static Warehouse createWithTableCount(
-      int tableCount, int tabletCount, BucketCounts buckets) {
+      int tableCount, int tabletCount, BucketCounts buckets, Map<KeyModel, Double> loadShares) {
     List<SizeClass> customerSizes =
         listCustomerClasses(buckets).stream()
             .flatMap(
@@ -87,7 +95,8 @@ public final class Warehouse {
                             Math.min(
                                 Freight.DAY_COUNT, roundToPositive(size.partitionCount() * scale)),
                             size.bucketCount()))
-                .toList()));
+                .toList(),
+            loadShares));
   }
 
   private static List<SizeClass> listCustomerClasses(BucketCounts buckets) {
@@ -104,12 +113,10 @@ public final class Warehouse {
   }
 
   /** Gives each table, hottest first, the model that is furthest below its share of the loads. */
-  private static List<Table> assignKeyModels(List<SizeClass> sizes) {
+  private static List<Table> assignKeyModels(
+      List<SizeClass> sizes, Map<KeyModel, Double> loadShares) {
     Zipf popularity = new Zipf(sizes.size(), TABLE_SKEW);
-    Map<KeyModel, Double> deficits = new EnumMap<>(KeyModel.class);
-    for (KeyModel model : KeyModel.values()) {
-      deficits.put(model, model.loadShare);
-    }
+    Map<KeyModel, Double> deficits = new EnumMap<>(loadShares);
     List<Table> tables = new ArrayList<>();
     for (SizeClass size : sizes) {
       KeyModel model = Collections.max(deficits.entrySet(), Map.Entry.comparingByValue()).getKey();
@@ -129,7 +136,29 @@ public final class Warehouse {
   }
 
   public Warehouse withExtraColumns(int count) {
-    return new Warehouse(tables.stream().map(table -> table.withExtraColumns(count)).toList());
+    return new Warehouse(
+        tables.stream().map(table -> table.withExtraColumns(count)).toList(), largeData);
+  }
+
+  /** Large data also brings event times, further query shapes, and updates that move rows. */
+  public Warehouse withLargeData(LargeData data) {
+    return new Warehouse(tables, Optional.of(data));
+  }
+
+  public Optional<LargeData> findLargeData() {
+    return largeData;
+  }
+
+  /** Returns each table's share of the new keys that the traffic loads, in the order of tables. */
+  double[] computeGrowthShares() {
+    double[] weights =
+        IntStream.range(0, tables.size())
+            .mapToDouble(
+                rank ->
+                    popularity.getProbability(rank) * (1 - tables.get(rank).keyModel().updateShare))
+            .toArray();
+    double totalWeight = Arrays.stream(weights).sum();
+    return Arrays.stream(weights).map(weight -> weight / totalWeight).toArray();
   }
 
   public List<Table> getTables() {

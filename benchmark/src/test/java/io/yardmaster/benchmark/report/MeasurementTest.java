@@ -17,6 +17,17 @@ class MeasurementTest {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   @Test
+  void findsWorstWindowAndRecoveryTime() {
+    List<Timing> timings =
+        List.of(createTiming(0, 10), createTiming(6_000, 8_000), createTiming(11_000, 11_020));
+    LatencyWindows windows = new LatencyWindows(timings, 0);
+
+    assertThat(windows.findWorstP99Millis(LatencyWindows.WINDOW)).isEqualTo(2_000);
+    assertThat(windows.findRecoverySeconds(100)).isEqualTo(10);
+    assertThat(windows.findRecoverySeconds(15)).isInfinite();
+  }
+
+  @Test
   void countsLoadThatNeverBecameVisibleAsInfinite() {
     List<Timing> timings = new ArrayList<>(Collections.nCopies(98, createTiming(0, 5)));
     timings.addAll(Collections.nCopies(2, new Timing(0, NEVER, "")));

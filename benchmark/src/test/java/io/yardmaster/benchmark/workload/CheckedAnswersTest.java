@@ -16,6 +16,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.LocalTime;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -45,8 +48,9 @@ class CheckedAnswersTest {
 
   CheckedAnswersTest(KeyModel keyModel) {
     table = new Table("facts", keyModel, 8, 4);
-    Warehouse warehouse = new Warehouse(List.of(table));
-    loads = new LoadGenerator(warehouse);
+    Warehouse warehouse =
+        new Warehouse(List.of(table)).withLargeData(new LargeData(300, 20, LocalTime.of(0, 30)));
+    loads = new LoadGenerator(warehouse, () -> (int) (clock / 10));
     queries = new QueryGenerator(warehouse, loads, random, QueryMix.DASHBOARDS, 100);
   }
 
@@ -70,9 +74,13 @@ class CheckedAnswersTest {
               case AGGREGATE ->
                   """
           SELECT event_date, shipment_id, hub_id, customer_id, status, SUM(parcel_count) parcel_count,
-            SUM(weight_grams) weight_grams, SUM(audit_code) audit_code FROM writes GROUP BY ALL
+            SUM(weight_grams) weight_grams, SUM(audit_code) audit_code,
+            MAX(event_time) event_time FROM writes GROUP BY ALL
           """;
             });
+    for (var generator : loads.planPreload(1)) {
+      storeRows(acknowledgeLoad(generator.apply(random)));
+    }
     for (int count = 0; count < 10; count++) {
       storeRows(acknowledgeLoad());
     }
@@ -137,9 +145,33 @@ class CheckedAnswersTest {
         .containsExactly(table.keyModel() == KeyModel.DUPLICATE ? Kind.DUPLICATED : Kind.PARTIAL);
   }
 
-  /** Records a load as visible and returns its CSV lines, which the database does not have yet. */
+  @ParameterizedTest
+  @CsvSource({
+    "DISTINCT_CUSTOMERS_BY_HUB, DISTINCT customer_id, customer_id, MISRANKED",
+    "OLDEST_OF_STATUS_BY_HUB, MIN(, MAX(, MISRANKED",
+    "LATEST_ROWS_OF_HUB, LIMIT 10, LIMIT 10 OFFSET 1, MISRANKED",
+    "LATEST_ROWS_OF_HUB, SELECT shipment_id, SELECT shipment_id + 1, PARTIAL",
+    "RECENT_HUBS, event_time >=, event_time + INTERVAL 1 MINUTE >=, PARTIAL"
+  })
+  void catchesWrongPanel(QueryShape shape, String correctSql, String wrongSql, Kind expected)
+      throws SQLException {
+    Query query =
+        queries.listPanelsOfToday(table).stream()
+            .filter(panel -> panel.shape() == shape)
+            .findFirst()
+            .orElseThrow();
+
+    runSql(query, QuerySql.formatQuery("main", query).replace(correctSql, wrongSql), false);
+
+    assertThat(auditTable()).containsExactly(expected);
+  }
+
   private List<String> acknowledgeLoad() {
-    Load load = loads.generateLoad(random, table, 40);
+    return acknowledgeLoad(loads.generateLoad(random, table, 40));
+  }
+
+  /** Records a load as visible and returns its CSV lines, which the database does not have yet. */
+  private List<String> acknowledgeLoad(Load load) {
     loads.markAcknowledged(load);
     history.recordLoad(
         new LoadRecord(table.name(), load.label(), load.changes(), ++clock, ++clock, Set.of()));
@@ -154,8 +186,12 @@ class CheckedAnswersTest {
   }
 
   private void runQuery(Query query, boolean audit) throws SQLException {
+    runSql(query, QuerySql.formatQuery("main", query), audit);
+  }
+
+  private void runSql(Query query, String sql, boolean audit) throws SQLException {
     try (Statement statement = database.createStatement();
-        ResultSet result = statement.executeQuery(QuerySql.formatQuery("main", query))) {
+        ResultSet result = statement.executeQuery(sql)) {
       history.recordQuery(
           new QueryRecord(
               query,

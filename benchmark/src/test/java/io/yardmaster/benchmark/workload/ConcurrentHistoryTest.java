@@ -15,11 +15,13 @@ import io.yardmaster.testing.history.QueryShape;
 import io.yardmaster.testing.history.RankedGroup;
 import io.yardmaster.testing.history.Row;
 import io.yardmaster.testing.history.RowList;
+import java.time.LocalTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,8 +39,9 @@ class ConcurrentHistoryTest {
   @EnumSource(KeyModel.class)
   void verifiesEveryAnswerOfLinearizableDatabase(KeyModel keyModel) {
     Table table = new Table("facts", keyModel, 3, 1);
-    Warehouse warehouse = new Warehouse(List.of(table));
-    LoadGenerator loads = new LoadGenerator(warehouse);
+    Warehouse warehouse =
+        new Warehouse(List.of(table)).withLargeData(new LargeData(0, 0, LocalTime.MIDNIGHT));
+    LoadGenerator loads = new LoadGenerator(warehouse, new AtomicInteger()::incrementAndGet);
     QueryGenerator queries = new QueryGenerator(warehouse, loads, random, QueryMix.DASHBOARDS, 100);
     History history = new History();
     Set<Row> contents = new HashSet<>();
@@ -86,16 +89,12 @@ class ConcurrentHistoryTest {
         contents.stream()
             .filter(query::selectsRow)
             .collect(Collectors.groupingBy(query.shape().getGrouping()::getValue));
-    boolean ranked = query.shape() == QueryShape.TOP_CUSTOMERS_OF_HUB;
+    QueryShape shape = query.shape();
     List<RankedGroup> result =
         groups.entrySet().stream()
-            .map(
-                group ->
-                    new RankedGroup(
-                        group.getKey(),
-                        group.getValue().stream().mapToLong(Row::weightGrams).sum()))
+            .map(group -> new RankedGroup(group.getKey(), computeScore(shape, group.getValue())))
             .sorted()
-            .limit(ranked ? QueryShape.TOP_GROUP_COUNT : groups.size())
+            .limit(shape.isTopN() ? QueryShape.TOP_GROUP_COUNT : groups.size())
             .toList();
     Digest digest =
         result.stream()
@@ -111,7 +110,17 @@ class ConcurrentHistoryTest {
                                     row.weightGrams(),
                                     row.auditCode())))
             .reduce(Digest.EMPTY, Digest::plus);
-    return new Answer(digest, ranked ? result : List.of());
+    return new Answer(digest, result);
+  }
+
+  private static long computeScore(QueryShape shape, List<Row> rows) {
+    return switch (shape) {
+      case DISTINCT_CUSTOMERS_BY_HUB -> rows.stream().mapToInt(Row::customer).distinct().count();
+      case OLDEST_OF_STATUS_BY_HUB -> rows.stream().mapToInt(Row::second).min().orElseThrow();
+      case LATEST_ROWS_OF_HUB ->
+          Row.computeRecency(rows.getFirst().second(), rows.getFirst().auditCode());
+      default -> rows.stream().mapToLong(Row::weightGrams).sum();
+    };
   }
 
   private static List<Row> listRows(RowList rows) {

@@ -75,6 +75,31 @@ class WarehouseTest {
     assertShare(shapes, QueryShape.AD_HOC::equals, 0.05);
   }
 
+  @Test
+  void sizesLargeDataAsFiveHoursOfTraffic() {
+    LargeData data = LargeData.createForRate(4_000);
+
+    assertThat(data.todayRowCount()).isBetween(50_000_000L, 52_000_000L);
+    assertThat(6 * data.recentDayRowCount()).isBetween(15_000_000L, 16_000_000L);
+  }
+
+  @Test
+  void drawnShapesDependOnlyOnSeedAndKeepTabletCount() {
+    Warehouse.BucketCounts buckets = new Warehouse.BucketCounts(48, 16, 4);
+    for (long seed = 0; seed < 20; seed++) {
+      DrawnShape shape = DrawnShape.draw(seed, 300, buckets);
+
+      assertThat(shape)
+          .isEqualTo(DrawnShape.draw(seed, 300, buckets))
+          .isNotEqualTo(DrawnShape.draw(seed + 1, 300, buckets));
+      assertThat(
+              Warehouse.createWithTableCount(
+                      shape.tableCount(), 180_000, shape.buckets(), shape.loadShares())
+                  .getTabletCount())
+          .isBetween(160_000, 200_000);
+    }
+  }
+
   private static <T> void assertShare(
       List<T> samples, Predicate<T> condition, double expectedShare) {
     assertThat((double) samples.stream().filter(condition).count() / samples.size())

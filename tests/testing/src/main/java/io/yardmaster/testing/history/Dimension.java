@@ -11,6 +11,8 @@ public enum Dimension {
   REGION,
   CUSTOMER,
   STATUS,
+  WEIGHT,
+  SECOND,
   /** Hub, customer and status together. */
   ATTRIBUTES;
 
@@ -34,6 +36,8 @@ public enum Dimension {
       case REGION -> getRegion(row.hub());
       case CUSTOMER -> row.customer();
       case STATUS -> row.status();
+      case WEIGHT -> Math.toIntExact(row.weightGrams());
+      case SECOND -> row.second();
       case ATTRIBUTES -> combineAttributes(row.hub(), row.customer(), row.status());
     };
   }

@@ -1,12 +1,16 @@
 package io.yardmaster.testing.history;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One answer, set against the transactions that were concurrent with its query.
@@ -30,11 +34,7 @@ final class Observation {
   Observation(QueryRecord record, TableModel model, List<Transaction> concurrentTransactions) {
     this.record = record;
     this.model = model;
-    this.remainder =
-        record
-            .answer()
-            .digest()
-            .minus(model.computeDigest(record.query(), record.answer().ranking()));
+    this.remainder = record.answer().digest().minus(model.computeDigest(record));
     for (Transaction transaction : concurrentTransactions) {
       Digest digest = computeContribution(transaction);
       if (digest.equals(Digest.EMPTY)) {
@@ -59,18 +59,19 @@ final class Observation {
   Optional<Violation> checkSnapshot(BitSet snapshot) {
     List<Transaction> seen = new ArrayList<>();
     List<Transaction> unseen = new ArrayList<>();
-    long earliestNanos = record.startNanos();
-    long latestNanos = record.endNanos();
     for (int index = 0; index < candidates.size(); index++) {
-      Transaction transaction = candidates.get(index);
-      if (snapshot.get(index)) {
-        seen.add(transaction);
-        earliestNanos = Math.max(earliestNanos, transaction.getInvisibleUntilNanos());
-      } else {
-        unseen.add(transaction);
-        latestNanos = Math.min(latestNanos, transaction.getVisibleByNanos());
-      }
+      (snapshot.get(index) ? seen : unseen).add(candidates.get(index));
     }
+    removeCancelingTransactions(seen);
+    removeCancelingTransactions(unseen);
+    long earliestNanos =
+        seen.stream()
+            .mapToLong(Transaction::getInvisibleUntilNanos)
+            .reduce(record.startNanos(), Math::max);
+    long latestNanos =
+        unseen.stream()
+            .mapToLong(Transaction::getVisibleByNanos)
+            .reduce(record.endNanos(), Math::min);
     if (earliestNanos > latestNanos) {
       return Optional.of(
           createViolation(
@@ -87,21 +88,46 @@ final class Observation {
     return checkRanking(seen, earliestNanos, latestNanos);
   }
 
+  /**
+   * Reclassifies as undetectable those {@code transactions} that together change nothing, because
+   * one moves a row into the filter and another moves it out. The answer fits all and none of them.
+   */
+  private void removeCancelingTransactions(List<Transaction> transactions) {
+    Map<Transaction, RowChanges> canceling = new LinkedHashMap<>();
+    for (Transaction transaction : transactions) {
+      canceling.put(transaction, transaction.copyChanges(this::isInAnswer, new RowChanges()));
+    }
+    Object2IntOpenHashMap<Row> netCounts = new Object2IntOpenHashMap<>();
+    Predicate<RowChanges> hasNetEffect =
+        changes ->
+            Stream.concat(changes.added().stream(), changes.removed().stream())
+                .anyMatch(row -> netCounts.getInt(row) != 0);
+    do {
+      netCounts.clear();
+      canceling.values().forEach(changes -> changes.forEach(netCounts::addTo));
+    } while (canceling.values().removeIf(hasNetEffect));
+    transactions.removeAll(canceling.keySet());
+    undetectableTransactions.addAll(canceling.keySet());
+  }
+
   private Optional<Violation> checkRanking(
       List<Transaction> seen, long earliestNanos, long latestNanos) {
-    if (record.query().shape() != QueryShape.TOP_CUSTOMERS_OF_HUB) {
+    Optional<RankingIndex> index = model.findRankingIndex(record.query().shape());
+    if (index.isEmpty()) {
       return Optional.empty();
     }
-    List<Transaction> included = new ArrayList<>(seen);
-    List<Transaction> optional = new ArrayList<>();
+    RowChanges seenChanges = new RowChanges();
+    seen.forEach(transaction -> transaction.copyChanges(record.query()::selectsRow, seenChanges));
+    Predicate<Row> isBelowTop = row -> record.query().selectsRow(row) && !isInAnswer(row);
+    List<RowChanges> optionalChanges = new ArrayList<>();
     for (Transaction transaction : undetectableTransactions) {
       if (transaction.getVisibleByNanos() < earliestNanos) {
-        included.add(transaction);
+        transaction.copyChanges(isBelowTop, seenChanges);
       } else if (transaction.getInvisibleUntilNanos() <= latestNanos) {
-        optional.add(transaction);
+        optionalChanges.add(transaction.copyChanges(isBelowTop, new RowChanges()));
       }
     }
-    List<RankedGroup> expected = model.computeRanking(record.query(), included, optional);
+    List<RankedGroup> expected = index.get().computeRanking(record, seenChanges, optionalChanges);
     return expected.equals(record.answer().ranking())
         ? Optional.empty()
         : Optional.of(
@@ -158,17 +184,16 @@ final class Observation {
   }
 
   private Digest computeContribution(Transaction transaction) {
-    Query query = record.query();
-    Dimension grouping = query.shape().getGrouping();
-    Predicate<Row> selection = query::selectsRow;
-    if (query.shape() == QueryShape.TOP_CUSTOMERS_OF_HUB) {
-      selection =
-          selection.and(
-              row ->
-                  record.answer().ranking().stream()
-                      .anyMatch(group -> group.key() == grouping.getValue(row)));
-    }
-    return transaction.computeDigest(selection, grouping);
+    return transaction.computeDigest(this::isInAnswer, record.query().shape().getGrouping());
+  }
+
+  /** Returns whether {@code row} is selected and, for a top-N query, in a returned group. */
+  private boolean isInAnswer(Row row) {
+    QueryShape shape = record.query().shape();
+    return record.query().selectsRow(row)
+        && (!shape.isTopN()
+            || record.answer().ranking().stream()
+                .anyMatch(group -> group.key() == shape.getGrouping().getValue(row)));
   }
 
   private Violation createViolation(Violation.Kind kind, String finding) {

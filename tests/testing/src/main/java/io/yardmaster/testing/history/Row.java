@@ -7,6 +7,7 @@ package io.yardmaster.testing.history;
  * @param shipment the index of the shipment within its partition
  * @param auditCode a random measure of 40 bits, which makes the sum over any set of loads differ
  *     from the sum over any other set
+ * @param second the event time, in seconds after the midnight that starts its partition
  */
 public record Row(
     int age,
@@ -16,4 +17,13 @@ public record Row(
     int status,
     long parcelCount,
     long weightGrams,
-    long auditCode) {}
+    long auditCode,
+    int second) {
+  static final int HUB_LIMIT = 1 << 8;
+  static final int CUSTOMER_LIMIT = 1 << 12;
+
+  /** Returns a score that orders a partition's rows by event time, and then by audit code. */
+  public static long computeRecency(int second, long auditCode) {
+    return ((long) second << 46) + auditCode;
+  }
+}

@@ -2,6 +2,8 @@ package io.yardmaster.testing.history;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A growable list that stores a row in 24 bytes, since a history holds millions. Not thread-safe.
@@ -13,6 +15,11 @@ public final class RowList {
 
   public int size() {
     return words.size() / WORDS_PER_ROW;
+  }
+
+  /** Truncates the list, or pads it with rows of zeros. */
+  public void setSize(int rowCount) {
+    words.size(rowCount * WORDS_PER_ROW);
   }
 
   public void add(Row row) {
@@ -27,12 +34,15 @@ public final class RowList {
     words.set(
         offset,
         encodeField(row.age(), 0, 13)
-            | encodeField(row.shipment(), 13, 26)
-            | encodeField(row.hub(), 39, 8)
-            | encodeField(row.customer(), 47, 12)
-            | encodeField(row.status(), 59, 4));
+            | encodeField(row.shipment(), 13, 27)
+            | encodeField(row.hub(), 40, 8)
+            | encodeField(row.customer(), 48, 12)
+            | encodeField(row.status(), 60, 4));
     words.set(
-        offset + 1, encodeField(row.parcelCount(), 0, 22) | encodeField(row.weightGrams(), 22, 41));
+        offset + 1,
+        encodeField(row.parcelCount(), 0, 17)
+            | encodeField(row.weightGrams(), 17, 30)
+            | encodeField(row.second(), 47, 17));
     words.set(offset + 2, row.auditCode());
   }
 
@@ -42,13 +52,18 @@ public final class RowList {
     long measures = words.getLong(offset + 1);
     return new Row(
         (int) decodeField(dimensions, 0, 13),
-        (int) decodeField(dimensions, 13, 26),
-        (int) decodeField(dimensions, 39, 8),
-        (int) decodeField(dimensions, 47, 12),
-        (int) decodeField(dimensions, 59, 4),
-        decodeField(measures, 0, 22),
-        decodeField(measures, 22, 41),
-        words.getLong(offset + 2));
+        (int) decodeField(dimensions, 13, 27),
+        (int) decodeField(dimensions, 40, 8),
+        (int) decodeField(dimensions, 48, 12),
+        (int) decodeField(dimensions, 60, 4),
+        decodeField(measures, 0, 17),
+        decodeField(measures, 17, 30),
+        words.getLong(offset + 2),
+        (int) decodeField(measures, 47, 17));
+  }
+
+  public Stream<Row> stream() {
+    return IntStream.range(0, size()).mapToObj(this::get);
   }
 
   private static long encodeField(long value, int shift, int bitCount) {

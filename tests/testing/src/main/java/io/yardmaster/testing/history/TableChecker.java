@@ -21,7 +21,6 @@ final class TableChecker {
   /** A diagnosis reads all rows of the table, so a broken run gets only this many. */
   private static final int MAX_DIAGNOSIS_COUNT = 20;
 
-  private final TableModel model = new TableModel();
   private final List<Transaction> visibleTransactions = new ArrayList<>();
 
   /** The transactions outside the model, in the order in which they were sent. */
@@ -44,10 +43,12 @@ final class TableChecker {
     List<Violation> violations = new ArrayList<>(findRepeatedLabels());
     pendingTransactions.addAll(groupNewLoads());
     newQueries.sort(Comparator.comparingLong(QueryRecord::startNanos));
+    TableModel model = new TableModel(newQueries);
+    model.applyTransactions(visibleTransactions);
     long verifiedCount = 0;
     long undecidedCount = 0;
     for (QueryRecord query : newQueries) {
-      Observation observation = new Observation(query, model, advanceModel(query));
+      Observation observation = new Observation(query, model, advanceModel(model, query));
       Optional<BitSet> snapshot = observation.findSnapshot();
       Optional<Violation> violation =
           snapshot.isPresent()
@@ -102,7 +103,8 @@ final class TableChecker {
    * Applies the transactions that were visible before {@code query} started, and returns those that
    * were concurrent with it, in the order in which they became known to be visible.
    */
-  private List<Transaction> advanceModel(QueryRecord query) {
+  private List<Transaction> advanceModel(TableModel model, QueryRecord query) {
+    int appliedCount = visibleTransactions.size();
     List<Transaction> concurrentTransactions = new ArrayList<>();
     for (Iterator<Transaction> iterator = pendingTransactions.iterator(); iterator.hasNext(); ) {
       Transaction transaction = iterator.next();
@@ -111,12 +113,12 @@ final class TableChecker {
       }
       if (transaction.getVisibleByNanos() < query.startNanos()) {
         iterator.remove();
-        model.applyTransaction(transaction);
         visibleTransactions.add(transaction);
       } else {
         concurrentTransactions.add(transaction);
       }
     }
+    model.applyTransactions(visibleTransactions.subList(appliedCount, visibleTransactions.size()));
     concurrentTransactions.sort(Comparator.comparingLong(Transaction::getVisibleByNanos));
     return concurrentTransactions;
   }

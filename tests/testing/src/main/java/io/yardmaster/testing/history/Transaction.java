@@ -1,5 +1,6 @@
 package io.yardmaster.testing.history;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -40,6 +41,22 @@ final class Transaction {
 
   long getVisibleByNanos() {
     return visibleByNanos;
+  }
+
+  long countAddedRows() {
+    return loads.stream().mapToLong(load -> load.changes().added().size()).sum();
+  }
+
+  /** Appends the rows that satisfy {@code selection} to {@code target}, and returns it. */
+  @CanIgnoreReturnValue
+  RowChanges copyChanges(Predicate<Row> selection, RowChanges target) {
+    forEachChange(
+        (row, sign) -> {
+          if (selection.test(row)) {
+            (sign > 0 ? target.added() : target.removed()).add(row);
+          }
+        });
+    return target;
   }
 
   void forEachChange(ObjIntConsumer<Row> action) {

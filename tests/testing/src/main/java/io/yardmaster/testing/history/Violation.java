@@ -12,7 +12,7 @@ public record Violation(Kind kind, String description) {
     DUPLICATED,
     /** Promise 3: the answer corresponds to no set of whole loads. */
     PARTIAL,
-    /** A top-N query returned correct sums for the wrong groups, or in the wrong order. */
+    /** The sums are correct, but not the top groups, their order, a distinct count or a minimum. */
     MISRANKED,
     /** Promise 4: an order of a stale master changed a node. */
     UNFENCED,

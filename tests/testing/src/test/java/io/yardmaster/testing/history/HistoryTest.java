@@ -119,14 +119,14 @@ class HistoryTest {
       long upsertDelayNanos, int newWeight, int expectedViolationCount) {
     List<Row> rows =
         IntStream.rangeClosed(0, 10)
-            .mapToObj(key -> new Row(0, key, 0, key, 0, 1, 100 - key, key))
+            .mapToObj(key -> new Row(0, key, 0, key, 0, 1, 100 - key, key, 0))
             .toList();
     RowChanges preload = new RowChanges();
     rows.forEach(preload.added()::add);
     history.recordLoad(new LoadRecord("shipments", "preload", preload, 0, 1, Set.of()));
     RowChanges upsert = new RowChanges();
     upsert.removed().add(rows.getFirst());
-    upsert.added().add(new Row(0, 0, 0, 0, 0, 1, newWeight, 77));
+    upsert.added().add(new Row(0, 0, 0, 0, 0, 1, newWeight, 77, 0));
     history.recordLoad(
         new LoadRecord("shipments", "upsert", upsert, 5 + upsertDelayNanos, 100, Set.of()));
     List<Row> returned = rows.subList(1, 11);
@@ -145,8 +145,25 @@ class HistoryTest {
         .isEqualTo(Collections.nCopies(expectedViolationCount, Kind.MISRANKED));
   }
 
+  @Test
+  void acceptsAnswerAfterConcurrentLoadsMovedRowIntoFilterAndOutAgain() {
+    Row row = new Row(0, 1, 0, 0, 0, 1, 500, 77, 0);
+    RowChanges insert = new RowChanges();
+    insert.added().add(row);
+    history.recordLoad(new LoadRecord(TOTALS.table(), "insert", insert, 11, 12, Set.of()));
+    RowChanges move = new RowChanges();
+    move.removed().add(row);
+    move.added().add(new Row(0, 1, 1, 0, 0, 1, 500, 78, 0));
+    history.recordLoad(new LoadRecord(TOTALS.table(), "move", move, 13, 14, Set.of()));
+    Answer answer = new Answer(recordLoad(15, 16), List.of());
+    Query query = new Query(TOTALS.table(), QueryShape.STATUSES_OF_HUB, List.of(0), 0, 0);
+    history.recordQuery(new QueryRecord(query, "coordinator", 10, 20, answer, false));
+
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(1, 0, List.of()));
+  }
+
   private Digest recordLoad(long sentNanos, long visibleNanos, Long... transactionIds) {
-    Row row = new Row(0, 0, 0, 0, 0, 1, 500, random.nextLong(1L << 40));
+    Row row = new Row(0, 0, 0, 0, 0, 1, 500, random.nextLong(1L << 40), 0);
     RowChanges changes = new RowChanges();
     changes.added().add(row);
     history.recordLoad(
