@@ -14,6 +14,7 @@ import io.yardmaster.planner.plan.LogicalPlan.Sort;
 import io.yardmaster.planner.plan.LogicalPlan.UnionAll;
 import io.yardmaster.planner.plan.LogicalPlan.Values;
 import io.yardmaster.planner.plan.LogicalPlan.Window;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanInstantiator {
   private final ConstantFolder folder;
 
-  PlanInstantiator(List<Constant> slotValues) {
-    this.folder = new ConstantFolder(slotValues::get);
+  PlanInstantiator(List<Constant> slotValues, ZoneId timeZone) {
+    this.folder = new ConstantFolder(slotValues::get, () -> timeZone);
   }
 
   LogicalPlan instantiatePlan(LogicalPlan plan) {

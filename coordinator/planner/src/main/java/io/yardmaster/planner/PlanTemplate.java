@@ -10,6 +10,7 @@ import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,12 +25,12 @@ record PlanTemplate(
     List<RelationDependency> dependencies) {
 
   /** Returns the plan for the values that the template was made with. */
-  QueryPlan instantiate() {
-    return instantiate(slots.stream().map(Slots.Slot::plannedValue).toList());
+  QueryPlan instantiate(ZoneId timeZone) {
+    return instantiate(slots.stream().map(Slots.Slot::plannedValue).toList(), timeZone);
   }
 
-  private QueryPlan instantiate(List<Constant> slotValues) {
-    return new QueryPlan(new PlanInstantiator(slotValues).instantiatePlan(root), columns);
+  private QueryPlan instantiate(List<Constant> slotValues, ZoneId timeZone) {
+    return new QueryPlan(new PlanInstantiator(slotValues, timeZone).instantiatePlan(root), columns);
   }
 
   /** Returns the plan for another execution, or null if the template is not valid for it. */
@@ -48,7 +49,7 @@ record PlanTemplate(
       }
       slotValues.add(value);
     }
-    return instantiate(slotValues);
+    return instantiate(slotValues, context.getTimeZone());
   }
 
   /** A plan that holds the rows of a virtual table is out of date at once. */

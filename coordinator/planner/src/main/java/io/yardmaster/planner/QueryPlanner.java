@@ -65,7 +65,7 @@ public final class QueryPlanner {
     return translateErrors(
         () ->
             createTemplate(query, StatementArguments.withoutSlots(parameters), context)
-                .instantiate());
+                .instantiate(context.getTimeZone()));
   }
 
   /** Returns {@code expression} over a row of {@code columns}, with its constants folded. */
@@ -124,7 +124,7 @@ public final class QueryPlanner {
     if (template.isReusable()) {
       cache.putTemplate(key, arguments.values(), template);
     }
-    return template.instantiate();
+    return template.instantiate(context.getTimeZone());
   }
 
   private PlanTemplate createTemplate(

@@ -1,19 +1,18 @@
 package io.yardmaster.planner.expression;
 
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.type.Casts;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.sql.SqlLimits;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Replaces slots with their values and evaluates what is then constant. It evaluates with the
@@ -25,10 +24,12 @@ public final class ConstantFolder {
   private static final int MAX_TOTAL_STRING_LENGTH = 2 * SqlLimits.MAX_TEXT_LENGTH;
 
   private final IntFunction<Constant> slotValues;
+  private final Supplier<ZoneId> timeZone;
   private long totalStringLength;
 
-  public ConstantFolder(IntFunction<Constant> slotValues) {
+  public ConstantFolder(IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone) {
     this.slotValues = slotValues;
+    this.timeZone = timeZone;
   }
 
   public Expr fold(Expr expression) {
@@ -56,7 +57,10 @@ public final class ConstantFolder {
     }
     Expr.Call call = Expressions.mapArguments(original, this::fold);
     return switch (call.function()) {
-      case Coercions.CHECKED_CAST -> castChecked(call.arguments().getFirst(), call.type());
+      case Coercions.CHECKED_CAST ->
+          TemporalCasts.castOrFail(call.arguments().getFirst(), call.type(), timeZone.get());
+      case TemporalCasts.FUNCTION ->
+          TemporalCasts.castValue(call.arguments().getFirst(), call.type(), timeZone.get());
       case HexLiterals.FUNCTION -> HexLiterals.toText(call);
       case "and" ->
           call.arguments().contains(Expressions.FALSE)
@@ -151,19 +155,6 @@ public final class ConstantFolder {
       }
       return call; // It fails the query only if a row reaches it.
     }
-  }
-
-  private static Expr castChecked(Expr operand, DataType type) {
-    if (!(operand instanceof Constant constant)) {
-      return operand.castTo(type);
-    }
-    Constant result = castConstant(constant, type);
-    if (result.value() == null && constant.value() != null) {
-      throw new YardmasterException(
-          ErrorCode.TYPE_MISMATCH,
-          "Incorrect %s value: '%.100s'".formatted(Types.format(type), constant.value()));
-    }
-    return result;
   }
 
   static Constant castConstant(Constant constant, DataType type) {

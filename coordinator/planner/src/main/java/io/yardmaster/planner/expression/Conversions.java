@@ -39,7 +39,10 @@ public final class Conversions {
       return microseconds.castTo(target);
     }
     if (Types.isTemporal(target) && !Types.isTemporal(source)) {
-      return callDefinition("check date format", value.castTo(target), convertToString(value));
+      return callDefinition(
+          "check date format",
+          TemporalCasts.createPlaceholder(value, target),
+          convertToString(value));
     }
     if (HexLiterals.isHexLiteral(value)) {
       return HexLiterals.toNumber(value).castTo(target);

@@ -8,6 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.planner.context.PlanningContext;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class Slots {
   private final Function<SlotSource, Constant> valueReader;
   private final Map<SlotSource, Integer> indexes = new HashMap<>();
   private final List<Slot> slots = new ArrayList<>();
-  private final ConstantFolder pinningFolder = new ConstantFolder(this::pinSlot);
+  private final ConstantFolder pinningFolder = new ConstantFolder(this::pinSlot, this::pinTimeZone);
 
   /** A placeholder, and the value that it had when the plan was made. */
   public record Slot(SlotSource source, Constant plannedValue, boolean pinned) {
@@ -90,6 +91,11 @@ public final class Slots {
     Slot slot = slots.get(index);
     slots.set(index, new Slot(slot.source(), slot.plannedValue(), true));
     return slot.plannedValue();
+  }
+
+  private ZoneId pinTimeZone() {
+    Expr zone = pinAndFold(createPlaceholder(SlotSource.SessionValue.SESSION_TIME_ZONE));
+    return ZoneId.of((String) requireNonNull(((Constant) zone).value()));
   }
 
   /** Returns the slots by index. */

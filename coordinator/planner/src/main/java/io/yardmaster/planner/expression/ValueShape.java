@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import com.google.common.base.CharMatcher;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
@@ -14,6 +15,7 @@ public record ValueShape(DataType type, DataType temporalType, DataType numberTy
   private static final int DATE_LENGTH = "YYYY-MM-DD".length();
   private static final int DATETIME_LENGTH = "YYYY-MM-DD hh:mm:ss".length();
   private static final DataType WHOLE_SECONDS = SqlTypes.withFractionDigits(Types.DATETIME, 0);
+  private static final CharMatcher NON_DIGIT = CharMatcher.inRange('0', '9').negate();
 
   public static ValueShape of(Constant constant) {
     return constant.value() instanceof String text
@@ -35,7 +37,9 @@ public record ValueShape(DataType type, DataType temporalType, DataType numberTy
     if (pointIndex != DATETIME_LENGTH) {
       return pointIndex < 0 ? WHOLE_SECONDS : Types.DATETIME;
     }
+    int offsetIndex = NON_DIGIT.indexIn(text, pointIndex + 1);
+    int digitCount = (offsetIndex < 0 ? text.length() : offsetIndex) - pointIndex - 1;
     return SqlTypes.withFractionDigits(
-        Types.DATETIME, Math.min(text.length() - pointIndex - 1, SqlTypes.MAX_FRACTION_DIGITS));
+        Types.DATETIME, Math.min(digitCount, SqlTypes.MAX_FRACTION_DIGITS));
   }
 }

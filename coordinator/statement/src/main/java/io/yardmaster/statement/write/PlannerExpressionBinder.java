@@ -10,6 +10,7 @@ import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -17,11 +18,15 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code columns}, {@code where} and {@code delete} headers of a Stream Load. */
 public final class PlannerExpressionBinder implements ExpressionBinder {
+  /** The parts of an expression are bound one by one to learn their types. This bounds the sum. */
+  private static final int MAX_NODE_COUNT = 1_000_000;
+
   private final SqlTextParser parser;
   private final QueryPlanner planner;
 
@@ -40,10 +45,14 @@ public final class PlannerExpressionBinder implements ExpressionBinder {
     List<NamedColumn> columns =
         fields.stream().map(field -> new NamedColumn(field.name(), field.type())).toList();
     LoadContext context = new LoadContext(timeZone, Instant.now());
+    AtomicLong nodeCount = new AtomicLong();
     Function<SqlExpression, Expr> compiler =
-        part ->
-            FieldTyping.trimFractionZeros(
-                planner.compileExpression(part, columns, Collections.emptyList(), context));
+        part -> {
+          Expr bound = planner.compileExpression(part, columns, Collections.emptyList(), context);
+          bound.forEachNode(_ -> nodeCount.incrementAndGet());
+          SqlLimits.checkLimit("the total size of its parts", nodeCount.get(), MAX_NODE_COUNT);
+          return FieldTyping.trimFractionZeros(bound);
+        };
     SqlExpression typed =
         new FieldTyping(fields, targetType, compiler)
             .insertCasts(parser.parseExpression(SqlText.tokenize(sql)));
