@@ -3,9 +3,12 @@ package io.yardmaster.metadata;
 import com.google.common.base.Suppliers;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -63,6 +66,60 @@ public final class PartitionIndex {
             ? PartitionKeys.compare(floor.getKey(), key) == 0
             : PartitionKeys.isBelowUpperBound(key, definition);
     return containsKey ? Optional.of(floor.getValue()) : Optional.empty();
+  }
+
+  /** Derives the lower bound of a range partition that was defined by VALUES LESS THAN. */
+  public PartitionDefinition resolveLowerBound(PartitionDefinition range) {
+    if (range.hasLowerBound()) {
+      return range;
+    }
+    PartitionKey lowerBound =
+        findLastStartingBelow(range)
+            .map(previous -> previous.definition().getUpperBound())
+            .filter(bound -> PartitionKeys.isBelowUpperBound(bound, range))
+            .orElse(PartitionKey.getDefaultInstance());
+    return range.toBuilder().setLowerBound(lowerBound).build();
+  }
+
+  /**
+   * Returns partitions with unused names for the keys of {@code generated} that have none yet. A
+   * generated list partition has one key, and a generated range has a lower bound.
+   */
+  public List<PartitionDefinition> findMissing(List<PartitionDefinition> generated) {
+    List<PartitionDefinition> missing = new ArrayList<>();
+    Set<String> newNames = new HashSet<>();
+    for (PartitionDefinition definition : generated) {
+      int suffix = 1;
+      String name = definition.getName();
+      for (PartitionDefinition gap : findGaps(definition)) {
+        while (entriesByName.containsKey(name) || !newNames.add(name)) {
+          name = definition.getName() + "_" + ++suffix;
+        }
+        missing.add(gap.toBuilder().setName(name).build());
+      }
+    }
+    return missing;
+  }
+
+  private List<PartitionDefinition> findGaps(PartitionDefinition definition) {
+    if (definition.getListKeysCount() > 0) {
+      return findOverlapping(definition).isEmpty() ? List.of(definition) : List.of();
+    }
+    List<PartitionDefinition> gaps = new ArrayList<>();
+    PartitionDefinition remaining = definition;
+    while (PartitionKeys.isBelowUpperBound(remaining.getLowerBound(), remaining)) {
+      PartitionDefinition last = findOverlapping(remaining).map(Entry::definition).orElse(null);
+      if (last == null) {
+        gaps.add(remaining);
+        break;
+      }
+      if (last.hasUpperBound()
+          && PartitionKeys.isBelowUpperBound(last.getUpperBound(), remaining)) {
+        gaps.add(remaining.toBuilder().setLowerBound(last.getUpperBound()).build());
+      }
+      remaining = remaining.toBuilder().setUpperBound(last.getLowerBound()).build();
+    }
+    return gaps.reversed();
   }
 
   /** Returns the last range partition that starts below the upper bound of {@code definition}. */

@@ -72,7 +72,7 @@ public final class CommandExecutor {
       return;
     }
     try {
-      Command completed = addDynamicPartitions(command);
+      Command completed = resolveGeneratedPartitions(command);
       proposeWithinLimits(
           request.toBuilder()
               .setCommand(completed)
@@ -128,25 +128,33 @@ public final class CommandExecutor {
         });
   }
 
-  private Command addDynamicPartitions(Command command) {
+  /** Adds a new table's dynamic partitions, and fits generated partitions between the others. */
+  private Command resolveGeneratedPartitions(Command command) {
+    Command.Builder result = command.toBuilder();
     if (command.hasAlterTable()) {
       DynamicPartitioning.validate(command.getAlterTable().getDefinition());
+    } else if (command.hasCreateTable()) {
+      result
+          .getCreateTableBuilder()
+          .addAllOptionalPartitions(listDynamicPartitions(command.getCreateTable()));
+    } else if (command.getAddPartitions().getSkipExisting()) {
+      Command.AddPartitions addition = command.getAddPartitions();
+      PartitionIndex existing =
+          term.getImage().catalog().getTable(addition.getTableId()).partitions();
+      result
+          .getAddPartitionsBuilder()
+          .clearPartitions()
+          .addAllPartitions(existing.findMissing(addition.getPartitionsList()));
     }
-    if (!command.hasCreateTable()) {
-      return command;
-    }
-    Command.Builder result = command.toBuilder();
-    DynamicPartitioning.parse(
-            command.getCreateTable().getDefinition(),
-            term.getSetting(CoordinatorSettings.TIME_ZONE))
-        .ifPresent(
-            rule ->
-                result
-                    .getCreateTableBuilder()
-                    .addAllOptionalPartitions(
-                        rule.listRequiredPartitions(
-                            Instant.ofEpochMilli(term.currentTimeMillis()))));
     return result.build();
+  }
+
+  private List<PartitionDefinition> listDynamicPartitions(Command.CreateTable create) {
+    Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
+    return DynamicPartitioning.parse(
+            create.getDefinition(), term.getSetting(CoordinatorSettings.TIME_ZONE))
+        .map(rule -> rule.listInitialPartitions(create.getPartitionsList(), now))
+        .orElse(List.of());
   }
 
   private List<Placement> placePartitions(Command command) {

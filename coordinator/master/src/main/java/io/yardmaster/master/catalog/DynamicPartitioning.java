@@ -65,9 +65,9 @@ public record DynamicPartitioning(
           "start_day_of_week",
           "start_day_of_month",
           "reserved_history_periods",
-          // Doris prints these. They choose storage, and change no result.
           "replication_num",
           "replication_allocation",
+          // Doris prints these. They choose storage, and change no result.
           "hot_partition_num",
           "storage_medium",
           "storage_policy");
@@ -141,14 +141,21 @@ public record DynamicPartitioning(
         .toList();
   }
 
+  /** Returns the partitions that a new table needs beside its {@code declared} ones. */
+  List<PartitionDefinition> listInitialPartitions(List<PartitionDefinition> declared, Instant now) {
+    PartitionIndex index = PartitionIndex.EMPTY;
+    for (PartitionDefinition definition : declared) {
+      index =
+          index.plus(new PartitionIndex.Entry(index.size(), index.resolveLowerBound(definition)));
+    }
+    return index.findMissing(listRequiredPartitions(now));
+  }
+
   /** Returns the commands that bring {@code table} up to date. Drops go to the recycle bin. */
   List<Command> planCommands(Table table, Instant now) {
     List<Command> commands = new ArrayList<>();
     PartitionIndex existing = table.partitions();
-    List<PartitionDefinition> missing =
-        listRequiredPartitions(now).stream()
-            .filter(partition -> existing.findConflicting(partition).isEmpty())
-            .toList();
+    List<PartitionDefinition> missing = existing.findMissing(listRequiredPartitions(now));
     if (!missing.isEmpty()) {
       commands.add(
           Command.newBuilder()

@@ -74,6 +74,19 @@ class DynamicPartitioningTest {
   }
 
   @Test
+  void fillsGapsAroundPartitionsOfShorterUnit() {
+    List<PartitionDefinition> days = parseRule("time_unit=DAY,end=2").listRequiredPartitions(NOW);
+
+    List<PartitionDefinition> months =
+        parseRule("time_unit=MONTH,end=1").listInitialPartitions(days, NOW);
+
+    assertThat(months)
+        .extracting(partition -> partition.getName() + " " + getLowerBound(partition))
+        .containsExactly("p202701 2027-01-01", "p202701_2 2027-01-11", "p202702 2027-02-01");
+    assertThat(months.getFirst().getUpperBound()).isEqualTo(days.getFirst().getLowerBound());
+  }
+
+  @Test
   void namesInvalidProperty() {
     assertThatThrownBy(() -> parseRule("time_unit=DAY"))
         .hasMessageContaining("Missing property 'dynamic_partition.end'");

@@ -14,7 +14,6 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
-import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -133,20 +132,12 @@ record PartitionReplay(MetadataDelta delta) {
     if (kind != Partitioning.Kind.RANGE) {
       return definition;
     }
-    PartitionKey lowerBound =
-        definition.hasLowerBound()
-            ? definition.getLowerBound()
-            : table
-                .partitions()
-                .findLastStartingBelow(definition)
-                .map(previous -> previous.definition().getUpperBound())
-                .filter(bound -> PartitionKeys.isBelowUpperBound(bound, definition))
-                .orElse(PartitionKey.getDefaultInstance());
+    PartitionDefinition range = table.partitions().resolveLowerBound(definition);
     require(
-        PartitionKeys.isBelowUpperBound(lowerBound, definition),
+        PartitionKeys.isBelowUpperBound(range.getLowerBound(), range),
         ErrorCode.INVALID_ARGUMENT,
         "The lower bound of partition '%s' is not below its upper bound",
         definition.getName());
-    return definition.toBuilder().setLowerBound(lowerBound).build();
+    return range;
   }
 }

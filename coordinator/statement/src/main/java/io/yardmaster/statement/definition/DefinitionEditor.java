@@ -213,7 +213,7 @@ public final class DefinitionEditor {
         != table.getReplicationFactor()) {
       throw createUnsupportedError("Changing replication_num");
     }
-    TableProperties.checkStorable(properties);
+    TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);
   }
 

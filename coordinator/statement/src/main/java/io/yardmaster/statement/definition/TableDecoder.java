@@ -275,7 +275,9 @@ public final class TableDecoder {
   private static void applyProperties(
       Map<String, String> properties, TableDefinition.Builder table) {
     table.setReplicationFactor(
-        TableProperties.removeReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR));
+        TableProperties.removeReplicationFactor(
+            properties,
+            TableProperties.getDynamicReplicationFactor(properties, DEFAULT_REPLICATION_FACTOR)));
     String sequenceName = properties.remove(TableProperties.SEQUENCE_COLUMN);
     String sequenceType = properties.remove(TableProperties.SEQUENCE_TYPE);
     if (sequenceType != null) {
@@ -306,7 +308,7 @@ public final class TableDecoder {
           sequenceName);
       table.setSequenceColumnId(column.getColumnId());
     }
-    TableProperties.checkStorable(properties);
+    TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The PROPERTIES clause of a table. */
 final class TableProperties {
@@ -66,8 +67,22 @@ final class TableProperties {
 
   /** Removes both spellings of the replication factor from {@code properties}. */
   static int removeReplicationFactor(Map<String, String> properties, int defaultFactor) {
-    String number = properties.remove(REPLICATION_NUM);
-    String allocation = properties.remove(REPLICATION_ALLOCATION);
+    return parseReplicationFactor(
+        properties.remove(REPLICATION_NUM),
+        properties.remove(REPLICATION_ALLOCATION),
+        defaultFactor);
+  }
+
+  /** Returns the replication factor that {@code properties} request for dynamic partitions. */
+  static int getDynamicReplicationFactor(Map<String, String> properties, int defaultFactor) {
+    return parseReplicationFactor(
+        properties.get(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM),
+        properties.get(DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION),
+        defaultFactor);
+  }
+
+  private static int parseReplicationFactor(
+      @Nullable String number, @Nullable String allocation, int defaultFactor) {
     if (allocation != null) {
       Matcher matcher = ALLOCATION.matcher(allocation);
       if (!matcher.matches()) {
@@ -89,7 +104,13 @@ final class TableProperties {
   }
 
   /** Refuses a property that cannot be stored as it is. The master validates dynamic partitions. */
-  static void checkStorable(Map<String, String> properties) {
+  static void checkStorable(Map<String, String> properties, int replicationFactor) {
+    int dynamicFactor = getDynamicReplicationFactor(properties, replicationFactor);
+    if (dynamicFactor != replicationFactor) {
+      throw createUnsupportedError(
+          "dynamic_partition.replication_num=%d in a table with replication_num=%d"
+              .formatted(dynamicFactor, replicationFactor));
+    }
     Clauses.refuseProperties(
         Maps.filterEntries(
             properties,
@@ -122,6 +143,9 @@ final class TableProperties {
               }
             });
     properties.putAll(new TreeMap<>(table.getPropertiesMap()));
+    // These repeat the table's factor. Release 0.1.0 also stored other values, and ignored them.
+    properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM);
+    properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
     return properties;
   }
 
