@@ -22,6 +22,7 @@ record StreamLoadOptions(
     boolean strict,
     ZoneId timeZone,
     Duration timeout,
+    Duration minPrecommitTimeout,
     boolean twoPhase) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
@@ -55,6 +56,7 @@ record StreamLoadOptions(
       throw headers.createError("max_filter_ratio", "a number from 0 to 1");
     }
     boolean twoPhase = headers.isTrue("two_phase_commit");
+    Optional<Duration> timeout = headers.findInteger("timeout", 1).map(Duration::ofSeconds);
     FormatHeaders formatHeaders = new FormatHeaders(headers);
     StreamLoadOptions options =
         new StreamLoadOptions(
@@ -65,10 +67,8 @@ record StreamLoadOptions(
             maxFilterRatio,
             headers.findFlag("strict_mode").orElse(true),
             findTimeZone(headers).orElse(defaultTimeZone),
-            headers
-                .findInteger("timeout", 1)
-                .map(Duration::ofSeconds)
-                .orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
+            timeout.orElse(twoPhase ? DEFAULT_TWO_PHASE_TIMEOUT : DEFAULT_TIMEOUT),
+            timeout.orElse(Duration.ZERO),
             twoPhase);
     headers.checkSpelling();
     return options;

@@ -99,6 +99,7 @@ public record StreamLoader(
               .setTimeZone(options.timeZone())
               .setStrict(options.strict())
               .setTimeout(options.timeout())
+              .setMinPrecommitTimeout(options.minPrecommitTimeout())
               .setTwoPhase(options.twoPhase())
               .build();
       try (Load load = loader.loads.beginLoad(loadRequest)) {
