@@ -6,11 +6,15 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
 import java.util.Collection;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -107,6 +111,21 @@ public record MetadataImage(
     return partitionIds.stream()
         .map(partitions::get)
         .allMatch(partition -> partition == null || partition.created());
+  }
+
+  /**
+   * Returns a filter for the partitions that no transaction has used. A pre-committed load has no
+   * version yet, but its commit can no longer be refused (S4).
+   */
+  public Predicate<Partition> createUnusedPartitionFilter() {
+    Set<Long> writtenPartitionIds =
+        unfinishedTransactions.values().stream()
+            .flatMap(transaction -> transaction.getStatus().getPartitionsList().stream())
+            .map(PartitionWrite::getPartitionId)
+            .collect(Collectors.toSet());
+    return partition ->
+        partition.committedVersion() == Partition.INITIAL_VERSION
+            && !writtenPartitionIds.contains(partition.id());
   }
 
   /** Returns whether a commit of {@code txnId} could still be accepted (S4). */

@@ -1,82 +1,138 @@
 package io.yardmaster.ingest.row;
 
-import com.google.common.base.Ascii;
-import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.type.Casts;
-import io.yardmaster.engine.type.Dates;
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.engine.type.Values;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
-import io.yardmaster.metadata.proto.Partitioning;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.protocol.Literal;
-import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
-import java.time.temporal.IsoFields;
-import java.time.temporal.TemporalUnit;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * Creates automatic partitions. A definition depends only on the key, so loads that race ask for
  * the same partition, and replay creates it once. Thread-safe.
+ *
+ * <p>The partitions of a failed load stay, because other loads may be writing to them. A load that
+ * would exceed a limit drops unused partitions instead, oldest first (journal/catalog-limits.md).
  */
 public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
-  private static final DateTimeFormatter RANGE_NAME =
-      DateTimeFormatter.ofPattern("'p'uuuuMMddHHmmss", Locale.ROOT);
-  private static final Pattern NON_NAME_CHARACTERS = Pattern.compile("[^A-Za-z0-9]");
-  private static final int MAX_NAME_PREFIX_LENGTH = 32;
-
-  /** Blocks, and returns the table's partitions afterwards. */
-  PartitionIndex createPartitions(Table table, List<PartitionKey> keys) {
-    Partitioning partitioning = table.definition().getPartitioning();
-    List<DataType> types =
-        partitioning.getColumnIdsList().stream()
-            .map(id -> table.getColumn(id).getColumn().getType())
-            .toList();
-    List<PartitionDefinition> definitions =
+  /**
+   * Blocks, and returns the table's partitions afterwards.
+   *
+   * @param usedPartitionIds the existing partitions for which the load has rows
+   */
+  PartitionIndex createPartitions(
+      long tableId, Collection<PartitionKey> keys, LongSet usedPartitionIds) {
+    Table table = getImage().catalog().getTable(tableId);
+    AutomaticPartitioning partitioning = new AutomaticPartitioning(table);
+    LongSet retainedIds = new LongOpenHashSet(usedPartitionIds);
+    List<PartitionDefinition> missing = new ArrayList<>();
+    for (PartitionDefinition definition :
         keys.stream()
-            .flatMap(
-                key ->
-                    partitioning.getKind() == Partitioning.Kind.LIST
-                        ? Stream.of(defineList(key, types))
-                        : defineRange(
-                            key.getValues(0), types.getFirst(), partitioning.getTimeUnit())
-                            .stream())
+            .flatMap(key -> partitioning.definePartition(key).stream())
             .distinct()
-            .toList();
-    if (definitions.isEmpty()) {
+            .toList()) {
+      table
+          .partitions()
+          .findConflicting(definition)
+          .ifPresentOrElse(entry -> retainedIds.add(entry.id()), () -> missing.add(definition));
+    }
+    if (missing.isEmpty()) {
       return table.partitions();
     }
-    if (table.partitions().size() + definitions.size() > maxPartitionCount) {
+    enforcePartitionLimit(table, missing.size(), retainedIds);
+    addPartitions(tableId, missing, retainedIds);
+    return getImage().catalog().getTable(tableId).partitions();
+  }
+
+  private void enforcePartitionLimit(Table table, int addedCount, LongSet retainedIds) {
+    int excessCount = table.partitions().size() + addedCount - maxPartitionCount;
+    if (excessCount <= 0) {
+      return;
+    }
+    List<Long> unusedIds = findUnusedPartitionIds(List.of(table.id()), retainedIds, excessCount);
+    if (unusedIds.size() < excessCount) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
           "The load needs %d new partitions beside the %d of table '%s', which exceeds max_automatic_partitions=%d"
-              .formatted(
-                  definitions.size(), table.partitions().size(), table.name(), maxPartitionCount));
+              .formatted(addedCount, table.partitions().size(), table.name(), maxPartitionCount));
     }
-    Command.AddPartitions.Builder command =
+    dropUnusedPartitions(unusedIds);
+  }
+
+  /** The limits of the master are those of the cluster, so any table's unused partitions count. */
+  private void addPartitions(
+      long tableId, List<PartitionDefinition> definitions, LongSet retainedIds) {
+    Command.AddPartitions.Builder addition =
         Command.AddPartitions.newBuilder()
-            .setTableId(table.id())
+            .setTableId(tableId)
             .addAllPartitions(definitions)
             .setSkipExisting(true);
+    for (long dropCount = definitions.size();
+        ;
+        dropCount = LongMath.saturatedMultiply(dropCount, 2)) {
+      try {
+        executeCommand(Command.newBuilder().setAddPartitions(addition));
+        return;
+      } catch (YardmasterException e) {
+        List<Long> unusedIds =
+            e.getCode() == ErrorCode.LIMIT_EXCEEDED
+                ? findUnusedPartitionIds(
+                    getImage().catalog().tables().keySet(), retainedIds, dropCount)
+                : List.of();
+        if (unusedIds.isEmpty()) {
+          throw e;
+        }
+        dropUnusedPartitions(unusedIds);
+      }
+    }
+  }
+
+  /** Returns the oldest partitions whose removal loses neither rows nor a user's definition. */
+  private List<Long> findUnusedPartitionIds(
+      Collection<Long> tableIds, LongSet retainedIds, long maxCount) {
+    MetadataImage image = getImage();
+    if (!image.supports(Feature.DROP_UNUSED_PARTITIONS)) {
+      return List.of();
+    }
+    Predicate<Partition> isUnused = image.createUnusedPartitionFilter();
+    return tableIds.stream()
+        .flatMap(tableId -> image.catalog().findTable(tableId).stream())
+        .filter(table -> table.definition().getPartitioning().getAutomatic())
+        .flatMap(
+            table ->
+                table.partitions().getEntries().stream()
+                    .filter(entry -> !retainedIds.contains(entry.id()))
+                    .map(entry -> image.getPartition(entry.id()))
+                    .filter(isUnused.and(new AutomaticPartitioning(table)::isReproducible)))
+        .map(Partition::id)
+        .sorted()
+        .limit(maxCount)
+        .toList();
+  }
+
+  private void dropUnusedPartitions(List<Long> partitionIds) {
+    executeCommand(
+        Command.newBuilder()
+            .setDropUnusedPartitions(
+                Command.DropUnusedPartitions.newBuilder().addAllPartitionIds(partitionIds)));
+  }
+
+  private void executeCommand(Command.Builder command) {
     try {
-      Futures.await(
-          cluster.master().execute(Command.newBuilder().setAddPartitions(command).build()));
+      Futures.await(cluster.master().execute(command.build()));
     } catch (YardmasterException e) {
       // Whatever became of the partitions, the load itself has certainly failed.
       throw new YardmasterException(
@@ -84,61 +140,9 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
           "Cannot create automatic partitions: " + e.getMessage(),
           e);
     }
-    return cluster.metadata().getImage().catalog().getTable(table.id()).partitions();
   }
 
-  private static PartitionDefinition defineList(PartitionKey key, List<DataType> types) {
-    StringBuilder text = new StringBuilder("p");
-    for (int index = 0; index < types.size(); index++) {
-      text.append(Values.fromLiteral(key.getValues(index), types.get(index)));
-    }
-    // The hash tells apart keys that differ only in characters that a name cannot have.
-    String name =
-        Ascii.truncate(NON_NAME_CHARACTERS.matcher(text).replaceAll(""), MAX_NAME_PREFIX_LENGTH, "")
-            + "_"
-            + Hashing.farmHashFingerprint64().hashBytes(key.toByteArray());
-    return PartitionDefinition.newBuilder().setName(name).addListKeys(key).build();
-  }
-
-  /** Returns nothing for NULL, which belongs to no period. */
-  private static Optional<PartitionDefinition> defineRange(
-      Literal key, DataType type, String unit) {
-    Object value = Values.fromLiteral(key, type);
-    if (value == null) {
-      return Optional.empty();
-    }
-    LocalDateTime time =
-        value instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) value;
-    LocalDateTime day = time.truncatedTo(ChronoUnit.DAYS);
-    TemporalUnit period =
-        unit.equals("quarter")
-            ? IsoFields.QUARTER_YEARS
-            : ChronoUnit.valueOf(unit.toUpperCase(Locale.ROOT) + "S");
-    LocalDateTime start =
-        switch (unit) {
-          case "year" -> day.withDayOfYear(1);
-          case "quarter" -> day.with(IsoFields.DAY_OF_QUARTER, 1);
-          case "month" -> day.withDayOfMonth(1);
-          case "week" -> day.with(DayOfWeek.MONDAY);
-          default -> time.truncatedTo(period);
-        };
-    LocalDateTime end = start.plus(1, period);
-    if (Dates.toMicros(start) < Dates.MIN_MICROS) {
-      return Optional.empty();
-    }
-    PartitionDefinition.Builder definition =
-        PartitionDefinition.newBuilder()
-            .setName(RANGE_NAME.format(start))
-            .setLowerBound(toKey(start, type));
-    if (Dates.toMicros(end) <= Dates.MAX_MICROS) {
-      definition.setUpperBound(toKey(end, type));
-    }
-    return Optional.of(definition.build());
-  }
-
-  private static PartitionKey toKey(LocalDateTime time, DataType type) {
-    return PartitionKey.newBuilder()
-        .addValues(Values.toLiteral(Casts.cast(time, Types.DATETIME, type), type))
-        .build();
+  private MetadataImage getImage() {
+    return cluster.metadata().getImage();
   }
 }

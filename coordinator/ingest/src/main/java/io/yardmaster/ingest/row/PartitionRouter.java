@@ -15,12 +15,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Finds the partition of each row of one load, and creates automatic partitions on the way. */
 public final class PartitionRouter {
@@ -35,6 +36,9 @@ public final class PartitionRouter {
   /** For a key of one number or time. The rows of a backfill come in any order. */
   private final Long2ObjectMap<PartitionIndex.Entry> partitionsByKey =
       new Long2ObjectOpenHashMap<>(4);
+
+  /** For an automatically partitioned table. */
+  private final LongSet usedPartitionIds = new LongOpenHashSet(0);
 
   private Table table;
 
@@ -79,14 +83,23 @@ public final class PartitionRouter {
   }
 
   private void createMissingPartitions(Batch keys, RowSelection selection) {
-    List<PartitionKey> missingKeys =
-        IntStream.range(0, keys.getRowCount())
-            .filter(selection::isSelected)
-            .filter(row -> findPartition(keys, row).isEmpty())
-            .mapToObj(row -> createKey(keys, row))
-            .toList();
+    Set<PartitionKey> missingKeys = new LinkedHashSet<>();
+    for (int row = 0; row < keys.getRowCount(); row++) {
+      if (selection.isSelected(row)) {
+        Optional<PartitionIndex.Entry> partition = findPartition(keys, row);
+        if (partition.isPresent()) {
+          usedPartitionIds.add(partition.get().id());
+        } else {
+          missingKeys.add(createKey(keys, row));
+        }
+      }
+    }
     if (!missingKeys.isEmpty()) {
-      table = table.withPartitions(creator.createPartitions(table, missingKeys));
+      table =
+          table.withPartitions(creator.createPartitions(table.id(), missingKeys, usedPartitionIds));
+      for (PartitionKey key : missingKeys) {
+        table.partitions().findByKey(key).ifPresent(entry -> usedPartitionIds.add(entry.id()));
+      }
       partitionsByKey.clear();
     }
   }

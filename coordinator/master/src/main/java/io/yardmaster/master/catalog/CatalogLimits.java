@@ -70,9 +70,9 @@ final class CatalogLimits {
     if (!areTotalsExact && findExceededLimit(reservation).isPresent()) {
       countTotals();
     }
-    Optional<String> exceededLimit = findExceededLimit(reservation);
+    Optional<YardmasterException> exceededLimit = findExceededLimit(reservation);
     if (exceededLimit.isPresent()) {
-      throw new YardmasterException(ErrorCode.LIMIT_EXCEEDED, exceededLimit.get());
+      throw exceededLimit.get();
     }
     reservations.add(reservation);
     addToTotals(reservation);
@@ -97,7 +97,7 @@ final class CatalogLimits {
     reservation.replicaCounts().forEach(placer::adjustReplicaCount);
   }
 
-  private Optional<String> findExceededLimit(Reservation reservation) {
+  private Optional<YardmasterException> findExceededLimit(Reservation reservation) {
     for (Long2IntMap.Entry entry : reservation.replicaCounts().long2IntEntrySet()) {
       long nodeId = entry.getLongKey();
       long addedCount = entry.getIntValue();
@@ -105,21 +105,31 @@ final class CatalogLimits {
       long placedCount = placer.getReplicaCount(nodeId);
       if (placedCount + addedCount > maxReplicasPerNode) {
         return Optional.of(
-            "Adding %d replicas to the %d of backend %s exceeds max_replicas_per_node=%d. Use fewer buckets or partitions, add backends, or free replicas with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
-                .formatted(addedCount, placedCount, address, maxReplicasPerNode));
+            new YardmasterException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "Adding %d replicas to the %d of backend %s exceeds max_replicas_per_node=%d. Use fewer buckets or partitions, add backends, or free replicas with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
+                    .formatted(addedCount, placedCount, address, maxReplicasPerNode)));
       }
       long storedCount = nodes.getStatus(nodeId).getReplicaCount();
       if (storedCount + addedCount > STORED_REPLICA_FACTOR * maxReplicasPerNode) {
         return Optional.of(
-            "Adding %d replicas to the %d that backend %s stores exceeds %d times max_replicas_per_node=%d. Retry once it has dropped the purged ones"
-                .formatted(
-                    addedCount, storedCount, address, STORED_REPLICA_FACTOR, maxReplicasPerNode));
+            new YardmasterException(
+                ErrorCode.OVERLOADED,
+                "Adding %d replicas to the %d that backend %s stores exceeds %d times max_replicas_per_node=%d. Retry once it has dropped the purged ones"
+                    .formatted(
+                        addedCount,
+                        storedCount,
+                        address,
+                        STORED_REPLICA_FACTOR,
+                        maxReplicasPerNode)));
       }
     }
     if (reservation.byteCount() > Math.max(0, maxCatalogBytes - catalogBytes)) {
       return Optional.of(
-          "Adding %d bytes to the catalog's %d exceeds max_catalog_bytes=%d. Drop views, or free tables with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
-              .formatted(reservation.byteCount(), catalogBytes, maxCatalogBytes));
+          new YardmasterException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "Adding %d bytes to the catalog's %d exceeds max_catalog_bytes=%d. Drop views, or free tables with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
+                  .formatted(reservation.byteCount(), catalogBytes, maxCatalogBytes)));
     }
     return Optional.empty();
   }

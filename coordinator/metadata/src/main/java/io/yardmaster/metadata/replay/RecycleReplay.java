@@ -13,7 +13,6 @@ import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -71,7 +70,7 @@ record RecycleReplay(MetadataDelta delta) {
     if (!command.getForce()) {
       requireNoPrecommit(table, entries);
     }
-    Predicate<Partition> isUnused = createUnusedTest();
+    Predicate<Partition> isUnused = delta.toImage().createUnusedPartitionFilter();
     for (int index = 0; index < entries.size(); index++) {
       Partition partition = delta.getPartition(entries.get(index).id());
       if (delta.toImage().supports(Feature.TRUNCATE_KEEPS_UNUSED) && isUnused.test(partition)) {
@@ -131,7 +130,7 @@ record RecycleReplay(MetadataDelta delta) {
 
   void dropUnusedPartitions(Command.DropUnusedPartitions command) {
     delta.toImage().requireFeature(Feature.DROP_UNUSED_PARTITIONS, "Dropping unused partitions");
-    Predicate<Partition> isUnused = createUnusedTest();
+    Predicate<Partition> isUnused = delta.toImage().createUnusedPartitionFilter();
     for (long partitionId : command.getPartitionIdsList()) {
       Partition partition = delta.partitions.get(partitionId);
       if (partition != null
@@ -189,24 +188,9 @@ record RecycleReplay(MetadataDelta delta) {
         .partitions()
         .findByName(name)
         .map(entry -> delta.getPartition(entry.id()))
-        .filter(createUnusedTest())
+        .filter(delta.toImage().createUnusedPartitionFilter())
         .ifPresent(replacement -> dropPartition(replacement, /* force= */ false));
     new PartitionReplay(delta).linkPartition(partition, name);
-  }
-
-  /**
-   * Returns a test for partitions that no transaction has used. A pre-committed load has no version
-   * yet, but its commit can no longer be refused (S4).
-   */
-  private Predicate<Partition> createUnusedTest() {
-    Set<Long> writtenPartitionIds =
-        delta.transactions.values().stream()
-            .flatMap(transaction -> transaction.getStatus().getPartitionsList().stream())
-            .map(PartitionWrite::getPartitionId)
-            .collect(Collectors.toSet());
-    return partition ->
-        partition.committedVersion() == Partition.INITIAL_VERSION
-            && !writtenPartitionIds.contains(partition.id());
   }
 
   /** Returns whether {@code command} names the object, its table or its database. */
