@@ -14,7 +14,7 @@ readStatement: explainStatement | describeStatement | showStatement | showTransa
 
 // The first words of statements that Doris or MySQL has, so that the error can name them.
 unsupportedStatement
-  : 'ANALYZE' | 'BACKUP' | 'CALL' | 'CLEAN' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'INSTALL'
+  : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'INSTALL'
   | 'LOAD' | 'LOCK' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
   | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNLOCK' | 'ADMIN' 'SET' | 'INSERT' ('OVERWRITE' | 'IGNORE')
   | ('CREATE' | 'DROP' | 'ALTER')
@@ -92,6 +92,7 @@ catalogStatement
   | 'RECOVER' 'DATABASE' qualifiedName recoveryOptions                           #recoverDatabase
   | 'RECOVER' 'TABLE' qualifiedName recoveryOptions                              #recoverTable
   | 'RECOVER' 'PARTITION' identifier recoveryOptions 'FROM' qualifiedName        #recoverPartition
+  | 'CLEAN' 'LABEL' label=nameOrString? databaseClause force='FORCE'?            #cleanLabel
   | 'DROP' 'CATALOG' 'RECYCLE' 'BIN' 'WHERE' nameOrString '=' id=INTEGER_LITERAL  #purgeRecycleBin
   ;
 

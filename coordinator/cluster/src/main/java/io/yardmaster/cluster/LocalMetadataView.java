@@ -5,7 +5,9 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
@@ -60,6 +62,11 @@ public record LocalMetadataView(
   @Override
   public TransactionStatus getTransaction(long txnId) {
     return getHistory().getTransaction(txnId);
+  }
+
+  @Override
+  public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
+    return getHistory().getLoadPresence(load, table);
   }
 
   private History getHistory() {

@@ -1,6 +1,8 @@
 package io.yardmaster.cluster;
 
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
@@ -37,4 +39,7 @@ public interface MetadataView {
 
   /** Returns the local state of a transaction, which is {@code UNKNOWN} before its outcome. */
   TransactionStatus getTransaction(long txnId);
+
+  /** Returns whether {@code table} has the rows of {@code load}, by the local image. */
+  LoadPresence getLoadPresence(TransactionStatus load, Table table);
 }

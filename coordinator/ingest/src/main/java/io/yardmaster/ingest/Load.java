@@ -157,7 +157,9 @@ public final class Load implements AutoCloseable {
 
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
     ended = true;
-    return result.whenComplete(endListener::handleEnd);
+    return result
+        .thenCompose(new DuplicateLabelCheck(context, request)::checkResult)
+        .whenComplete(endListener::handleEnd);
   }
 
   private void bufferRows(long partitionId, Batch rows) {

@@ -16,6 +16,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -281,6 +282,11 @@ final class FakeMaster implements MasterClient, MetadataView {
 
   @Override
   public TransactionStatus getTransaction(long txnId) {
-    throw new UnsupportedOperationException();
+    return TransactionStatus.newBuilder().setTxnId(txnId).build();
+  }
+
+  @Override
+  public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
+    return LoadPresence.PRESENT;
   }
 }

@@ -5,6 +5,9 @@ package io.yardmaster.metadata;
  * the sender and replay use it only if {@link MetadataImage#supports} allows it (S14).
  */
 public enum Feature {
+  /** CLEAN LABEL, and the record of which tables were replaced or truncated. */
+  LABEL_LIFECYCLE(2),
+
   /**
    * Dropping or replacing a partition without FORCE is refused while it has a pre-committed load.
    */

@@ -4,6 +4,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.protocol.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +14,21 @@ import java.util.Optional;
  * so loads and repair leave this object unchanged.
  */
 public record Table(
-    long id, long databaseId, String name, TableDefinition definition, PartitionIndex partitions) {
+    long id,
+    long databaseId,
+    String name,
+    TableDefinition definition,
+    PartitionIndex partitions,
+    TableEvents events) {
+
+  public Table(
+      long id,
+      long databaseId,
+      String name,
+      TableDefinition definition,
+      PartitionIndex partitions) {
+    this(id, databaseId, name, definition, partitions, TableEvents.getDefaultInstance());
+  }
 
   /** Returns the column with {@code columnName}, ignoring case. */
   public Optional<ColumnDefinition> findColumn(String columnName) {
@@ -73,14 +88,18 @@ public record Table(
   }
 
   public Table withName(String newName) {
-    return new Table(id, databaseId, newName, definition, partitions);
+    return new Table(id, databaseId, newName, definition, partitions, events);
   }
 
   public Table withDefinition(TableDefinition newDefinition) {
-    return new Table(id, databaseId, name, newDefinition, partitions);
+    return new Table(id, databaseId, name, newDefinition, partitions, events);
   }
 
   public Table withPartitions(PartitionIndex newPartitions) {
-    return new Table(id, databaseId, name, definition, newPartitions);
+    return new Table(id, databaseId, name, definition, newPartitions, events);
+  }
+
+  public Table withEvents(TableEvents newEvents) {
+    return new Table(id, databaseId, name, definition, partitions, newEvents);
   }
 }

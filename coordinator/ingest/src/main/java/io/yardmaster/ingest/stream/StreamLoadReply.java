@@ -132,11 +132,9 @@ public record StreamLoadReply(
               case PRECOMMITTED -> "PRECOMMITTED";
               default -> "RUNNING";
             });
-        // The Flink connector takes the txn_id from this text.
+        // SeaTunnel, and Flink connectors up to 1.4.0, find the txn_id only after this prefix.
         json.writeStringField(
-            "Message",
-            "Label [%s] has already been used, relate to txn [%d], status [%s]."
-                .formatted(label, result.txnId(), result.state()));
+            "Message", "errCode = 2, detailMessage = " + result.describeDuplicate(label));
       }
       case Finished(LoadResult result) when result.state() == TransactionState.COMMITTED -> {
         json.writeStringField("Status", "Publish Timeout");

@@ -8,5 +8,18 @@ import io.yardmaster.metadata.proto.TransactionState;
  * @param state {@code VISIBLE}, {@code COMMITTED} after a publish timeout, or {@code PRECOMMITTED}
  * @param duplicate whether the label was taken, so that this load changed nothing and the other
  *     components describe the earlier one
+ * @param notice for a duplicate whose rows DDL has removed, how to load them again; otherwise empty
  */
-public record LoadResult(long txnId, TransactionState state, boolean duplicate) {}
+public record LoadResult(long txnId, TransactionState state, boolean duplicate, String notice) {
+
+  public LoadResult(long txnId, TransactionState state, boolean duplicate) {
+    this(txnId, state, duplicate, "");
+  }
+
+  /** Describes a duplicate in Doris's words, from which connectors take the txn_id. */
+  public String describeDuplicate(String label) {
+    return "Label [%s] has already been used, relate to txn [%d], status [%s]. %s"
+        .formatted(label, txnId, state, notice)
+        .strip();
+  }
+}

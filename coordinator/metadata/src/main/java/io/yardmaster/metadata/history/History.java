@@ -5,16 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int64Value;
+import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -24,7 +31,11 @@ import java.util.stream.Stream;
  * decision; the image tells whether a committed one is visible yet.
  */
 public record History(VersionedStore store, MetadataImage image) {
+  /** The table of an adopted label whose manifest named none. */
+  public static final long UNKNOWN_TABLE_ID = 0;
+
   private static final byte LABEL_KEY = 'L';
+  private static final byte ORIGINAL_TABLE_KEY = 'O';
   private static final byte TRANSACTION_KEY = 'T';
   private static final byte COMMAND_KEY = 'C';
   private static final byte RETIRED_REPLICA_KEY = 'R';
@@ -52,13 +63,19 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   public Optional<LabelStatus> findLabel(long databaseId, String label) {
-    return store.find(createLabelKey(databaseId, label), LabelStatus.parser()).map(this::addState);
+    return store
+        .find(createLabelKey(databaseId, label), LabelStatus.parser())
+        .map(this::addState)
+        .filter(status -> !isReleased(databaseId, status));
   }
 
   /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
   public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
     ByteString prefixKey = createLabelKey(databaseId, prefix);
-    return store.scanPrefix(prefixKey, prefixKey, LabelStatus.parser()).map(this::addState);
+    return store
+        .scanPrefix(prefixKey, prefixKey, LabelStatus.parser())
+        .map(this::addState)
+        .filter(status -> !isReleased(databaseId, status));
   }
 
   /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
@@ -67,6 +84,7 @@ public record History(VersionedStore store, MetadataImage image) {
     return store
         .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
         .map(this::addState)
+        .filter(status -> !isReleased(databaseId, status))
         .filter(label -> label.getState() != TransactionState.ABORTED)
         .map(
             label ->
@@ -88,6 +106,63 @@ public record History(VersionedStore store, MetadataImage image) {
       status.setState(TransactionState.COMMITTED).setTableId(transaction.getTableId());
     }
     store.put(createLabelKey(transaction.getDatabaseId(), label.getLabel()), status.build());
+  }
+
+  /** Writes a tombstone, because views at earlier indexes still read the label. */
+  public void removeLabel(long databaseId, String label) {
+    store.put(createLabelKey(databaseId, label), LabelStatus.getDefaultInstance());
+  }
+
+  /** Returns whether {@code release} exempts the labels of {@code tableId}. */
+  public boolean keepsTable(LabelRelease release, long tableId) {
+    List<Long> keptIds = release.getKeptTableIdsList();
+    return Collections.binarySearch(keptIds, tableId) >= 0
+        || Collections.binarySearch(keptIds, getOriginalTableId(tableId)) >= 0;
+  }
+
+  public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
+    TableEvents events = table.events();
+    boolean isInherited =
+        events.getReplaceIndex() > load.getJournalIndex()
+            && getOriginalTableId(table.id()) == getOriginalTableId(load.getTableId());
+    if (!isInherited && load.getTableId() != table.id() && load.getTableId() != UNKNOWN_TABLE_ID) {
+      return LoadPresence.OTHER_TABLE;
+    }
+    if (isInherited || load.getPartitionsCount() == 0) {
+      return events.getTruncateIndex() > load.getJournalIndex()
+          ? LoadPresence.REMOVED
+          : LoadPresence.PRESENT;
+    }
+    long liveCount =
+        load.getPartitionsList().stream()
+            .map(PartitionWrite::getPartitionId)
+            .filter(
+                id ->
+                    image.partitions().containsKey(id)
+                        && !image.catalog().recycleBin().containsKey(id))
+            .count();
+    if (liveCount == 0) {
+      return LoadPresence.REMOVED;
+    }
+    return liveCount < load.getPartitionsCount()
+        ? LoadPresence.PARTLY_REMOVED
+        : LoadPresence.PRESENT;
+  }
+
+  /** Returns the first table in the chain of replacements that {@code tableId} is part of. */
+  public long getOriginalTableId(long tableId) {
+    return store
+        .find(createKey(ORIGINAL_TABLE_KEY, tableId), Int64Value.parser())
+        .map(Int64Value::getValue)
+        .orElse(tableId);
+  }
+
+  public void putReplacement(long replacedTableId, long newTableId) {
+    long originalId = getOriginalTableId(replacedTableId);
+    // Two tables can be swapped any number of times, and each write adds a version to the value.
+    if (originalId != getOriginalTableId(newTableId)) {
+      store.put(createKey(ORIGINAL_TABLE_KEY, newTableId), Int64Value.of(originalId));
+    }
   }
 
   /**
@@ -166,6 +241,20 @@ public record History(VersionedStore store, MetadataImage image) {
         .setState(transaction.getState())
         .setTableId(transaction.getTableId())
         .build();
+  }
+
+  private boolean isReleased(long databaseId, LabelStatus label) {
+    Database database = image.catalog().databases().get(databaseId);
+    return label.getLabel().isEmpty()
+        || (database != null
+            && database.labelReleases().stream()
+                .anyMatch(release -> includesLabel(release, label)));
+  }
+
+  private boolean includesLabel(LabelRelease release, LabelStatus label) {
+    return !keepsTable(release, label.getTableId())
+        && Collections.binarySearch(release.getUnfinishedTxnIdsList(), label.getTxnId()) < 0
+        && getTransaction(label.getTxnId()).getJournalIndex() < release.getJournalIndex();
   }
 
   private boolean isAdopted(long replicaId) {

@@ -141,6 +141,7 @@ public final class JournalReplay {
     PartitionReplay partitions = new PartitionReplay(delta);
     RecycleReplay recycleBin = new RecycleReplay(delta);
     NodeReplay nodes = new NodeReplay(delta);
+    LabelReplay labels = new LabelReplay(delta);
     long objectId = 0;
     switch (command.getKindCase()) {
       case CREATE_DATABASE -> objectId = catalog.createDatabase(command.getCreateDatabase());
@@ -149,7 +150,10 @@ public final class JournalReplay {
           objectId = catalog.createTable(command.getCreateTable(), record.getPlacementsList());
       case ALTER_TABLE -> catalog.alterTable(command.getAlterTable());
       case RENAME_TABLE -> catalog.renameTable(command.getRenameTable());
-      case SWAP_TABLES -> catalog.swapTables(command.getSwapTables());
+      case SWAP_TABLES -> {
+        catalog.swapTables(command.getSwapTables());
+        labels.recordReplacement(command.getSwapTables());
+      }
       case CREATE_VIEW -> catalog.createView(command.getCreateView());
       case DROP_VIEW -> catalog.dropView(command.getDropView());
       case ADD_PARTITIONS ->
@@ -158,7 +162,11 @@ public final class JournalReplay {
       case DROP_DATABASE -> recycleBin.dropDatabase(command.getDropDatabase());
       case DROP_TABLE -> recycleBin.dropTable(command.getDropTable());
       case DROP_PARTITIONS -> recycleBin.dropPartitions(command.getDropPartitions());
-      case TRUNCATE -> recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
+      case TRUNCATE -> {
+        recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
+        labels.recordTruncation(command.getTruncate());
+      }
+      case RELEASE_LABELS -> labels.releaseLabels(command.getReleaseLabels());
       case RECOVER -> recycleBin.recover(command.getRecover());
       case PURGE_RECYCLE_BIN -> recycleBin.purgeRecycleBin(command.getPurgeRecycleBin());
       case DROP_UNUSED_PARTITIONS ->

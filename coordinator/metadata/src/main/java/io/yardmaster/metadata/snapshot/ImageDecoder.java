@@ -99,7 +99,9 @@ public final class ImageDecoder {
   }
 
   private void addDatabase(ImageEntry.DatabaseEntry entry) {
-    Database database = new Database(entry.getId(), entry.getName());
+    Database database =
+        new Database(entry.getId(), entry.getName())
+            .withLabelReleases(entry.getLabelReleasesList());
     for (ViewDefinition view : entry.getViewsList()) {
       database = database.withView(view);
     }
@@ -116,7 +118,12 @@ public final class ImageDecoder {
     }
     Table table =
         new Table(
-            entry.getId(), entry.getDatabaseId(), entry.getName(), entry.getDefinition(), index);
+            entry.getId(),
+            entry.getDatabaseId(),
+            entry.getName(),
+            entry.getDefinition(),
+            index,
+            entry.getEvents());
     catalog = entry.getRecycled() ? catalog.withTable(table) : catalog.linkTable(table);
   }
 

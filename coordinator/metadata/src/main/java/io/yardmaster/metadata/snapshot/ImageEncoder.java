@@ -10,6 +10,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ImageEntry;
+import io.yardmaster.metadata.proto.TableEvents;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -82,6 +83,7 @@ public final class ImageEncoder {
                 .setId(database.id())
                 .setName(database.name())
                 .addAllViews(database.views().values())
+                .addAllLabelReleases(database.labelReleases())
                 .setRecycled(catalog.recycleBin().containsKey(database.id())));
   }
 
@@ -94,6 +96,9 @@ public final class ImageEncoder {
             .setName(table.name())
             .setDefinition(table.definition())
             .setRecycled(catalog.recycleBin().containsKey(table.id()));
+    if (!table.events().equals(TableEvents.getDefaultInstance())) {
+      entry.setEvents(table.events());
+    }
     partitions.forEach(partition -> entry.addPartitions(encodePartition(catalog, partition)));
     return ImageEntry.newBuilder().setTable(entry);
   }

@@ -10,6 +10,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.RecycledObject.Kind;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.CleanLabelContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateDatabaseContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DropDatabaseContext;
@@ -29,7 +30,7 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
 
-/** Creates, drops and recovers databases and tables, and drops views. */
+/** Creates, drops and recovers databases and tables, drops views, and releases labels. */
 public final class CatalogStatements {
   private final StatementContext context;
 
@@ -56,6 +57,7 @@ public final class CatalogStatements {
               ErrorCode.DATABASE_NOT_FOUND);
       case TruncateTableContext truncate -> truncateTable(truncate);
       case RecoverDatabaseContext recover -> recoverDatabase(recover);
+      case CleanLabelContext clean -> releaseLabels(clean);
       case RecoverTableContext recover -> recoverTable(recover);
       case PurgeRecycleBinContext purge -> purgeRecycleBin(purge);
       default -> recoverPartition((RecoverPartitionContext) statement);
@@ -146,6 +148,19 @@ public final class CatalogStatements {
                     .addAllPartitionNames(
                         Clauses.decodePartitionNames(statement.partitionSelection()))
                     .setForce(statement.force != null)));
+  }
+
+  private void releaseLabels(CleanLabelContext statement) {
+    context.checkGlobalPrivilege(Privilege.ADMIN_PRIV);
+    context.getImage().requireFeature(Feature.LABEL_LIFECYCLE, "CLEAN LABEL");
+    Command.ReleaseLabels.Builder release =
+        Command.ReleaseLabels.newBuilder()
+            .setDatabase(TableName.decodeDatabaseName(statement.databaseClause().qualifiedName()))
+            .setForce(statement.force != null);
+    if (statement.label != null) {
+      release.setLabel(Clauses.decodeNameOrString(statement.label));
+    }
+    context.executeCommand(Command.newBuilder().setReleaseLabels(release));
   }
 
   private void recoverDatabase(RecoverDatabaseContext statement) {

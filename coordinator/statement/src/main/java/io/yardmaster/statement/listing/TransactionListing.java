@@ -8,6 +8,8 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -22,6 +24,9 @@ import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,7 @@ public final class TransactionListing {
   private final StatementContext context;
   private final MetadataView metadata;
   private final Database database;
+  private final Map<Long, Optional<Table>> successorsByTableId = new HashMap<>();
 
   public TransactionListing(ShowTransactionsStatementContext statement, StatementContext context) {
     String databaseName = CatalogListings.resolveDatabase(statement.databaseClause(), context);
@@ -90,7 +96,7 @@ public final class TransactionListing {
         return metadata
             .streamLabels(database.id(), CharMatcher.anyOf("%\\").removeFrom(text))
             .map(this::createRow)
-            .filter(this::isVisible)
+            .filter(row -> isVisible(row) && !isRemoved(row))
             .collect(Comparators.greatest(MAX_LABEL_COUNT, COMMIT_ORDER))
             .stream();
       }
@@ -126,6 +132,29 @@ public final class TransactionListing {
                 .hasPrivilege(
                     context.getImage(), Privilege.LOAD_PRIV, database.name(), Identity.ALL)
             : context.getIdentity().canSee(context.getImage(), database.name(), table));
+  }
+
+  /** The Kafka connector skips the offsets of every label that a prefix search returns. */
+  private boolean isRemoved(Row row) {
+    TransactionStatus load = row.status();
+    return load.getTableId() != History.UNKNOWN_TABLE_ID
+        && context
+            .getImage()
+            .catalog()
+            .findTable(load.getTableId())
+            .or(
+                () ->
+                    successorsByTableId.computeIfAbsent(
+                        load.getTableId(), _ -> findSuccessor(load)))
+            .map(table -> metadata.getLoadPresence(load, table) == LoadPresence.REMOVED)
+            .orElse(true);
+  }
+
+  /** Returns the table that replaced the dropped table of {@code load}. */
+  private Optional<Table> findSuccessor(TransactionStatus load) {
+    return context.getImage().catalog().listTables(database).stream()
+        .filter(table -> metadata.getLoadPresence(load, table) != LoadPresence.OTHER_TABLE)
+        .max(Comparator.comparingLong(Table::id));
   }
 
   private @Nullable String getTableName(Row row) {

@@ -1,7 +1,5 @@
 package io.yardmaster.statement.write;
 
-import static io.yardmaster.statement.support.Errors.createError;
-
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -89,12 +87,8 @@ final class SqlLoads {
           e);
     }
     if (result.duplicate()) {
-      throw createError(
-          ErrorCode.LABEL_EXISTS,
-          "Label [%s] has already been used, relate to txn [%d], status [%s]",
-          request.label(),
-          result.txnId(),
-          result.state());
+      throw new YardmasterException(
+          ErrorCode.LABEL_EXISTS, result.describeDuplicate(request.label()));
     }
     context.markRowsCommitted();
     return new StatementResult(

@@ -1,0 +1,69 @@
+package io.yardmaster.ingest;
+
+import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps a taken label from being reported as loaded into a table that lacks its rows (S7). */
+record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
+
+  /** Fails with {@code LABEL_EXISTS} if {@code result} describes a load into another table. */
+  CompletableFuture<LoadResult> checkResult(LoadResult result) {
+    if (!result.duplicate()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    // The master or a peer may have reported a transaction that the local index still lacks.
+    return context
+        .cluster()
+        .metadata()
+        .awaitReadBarrier()
+        .thenApplyAsync(image -> checkDuplicate(result, image.catalog()), context.workers());
+  }
+
+  private LoadResult checkDuplicate(LoadResult result, Catalog catalog) {
+    MetadataView metadata = context.cluster().metadata();
+    TransactionStatus earlier = metadata.getTransaction(result.txnId());
+    return switch (metadata.getLoadPresence(earlier, request.table())) {
+      case PRESENT -> result;
+      case PARTLY_REMOVED -> addNotice(result, "Some of its rows", catalog);
+      case REMOVED -> addNotice(result, "Its rows", catalog);
+      case OTHER_TABLE ->
+          throw new YardmasterException(
+              ErrorCode.LABEL_EXISTS,
+              "Nothing was loaded into table '%s': label=%s was used for %s, by txnId=%d with state=%s. %s"
+                  .formatted(
+                      request.table().name(),
+                      request.label(),
+                      catalog
+                          .findTable(earlier.getTableId())
+                          .map(table -> "table '%s'".formatted(table.name()))
+                          .orElse("a dropped table"),
+                      result.txnId(),
+                      result.state(),
+                      describeRemedy(catalog)));
+    };
+  }
+
+  private LoadResult addNotice(LoadResult result, String subject, Catalog catalog) {
+    return new LoadResult(
+        result.txnId(),
+        result.state(),
+        result.duplicate(),
+        "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
+            .formatted(subject, describeRemedy(catalog)));
+  }
+
+  private String describeRemedy(Catalog catalog) {
+    Database database = catalog.databases().get(request.table().databaseId());
+    return database == null
+        ? "The database was dropped"
+        : "To load the rows, use another label or first run CLEAN LABEL `%s` FROM `%s` FORCE"
+            .formatted(request.label(), database.name());
+  }
+}

@@ -1,0 +1,11 @@
+package io.yardmaster.metadata.history;
+
+/** Whether a table has the rows of an earlier load, as far as DDL decides that (S7). */
+public enum LoadPresence {
+  /** The load went to this table, or to one that it replaced. */
+  PRESENT,
+  /** Some of the partitions that the load wrote were truncated or dropped since. */
+  PARTLY_REMOVED,
+  REMOVED,
+  OTHER_TABLE
+}

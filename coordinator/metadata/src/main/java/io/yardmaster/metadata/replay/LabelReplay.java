@@ -1,0 +1,102 @@
+package io.yardmaster.metadata.replay;
+
+import static io.yardmaster.metadata.replay.MetadataDelta.require;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.LabelRelease;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Releases labels, and records the DDL that changes what a used label means (S7). */
+record LabelReplay(MetadataDelta delta) {
+
+  void recordReplacement(Command.SwapTables command) {
+    if (!delta.toImage().supports(Feature.LABEL_LIFECYCLE)) {
+      return;
+    }
+    TableEvents events = TableEvents.newBuilder().setReplaceIndex(delta.journalIndex).build();
+    for (long tableId : List.of(command.getTableId(), command.getOtherTableId())) {
+      delta.catalog.findTable(tableId).ifPresent(table -> putEvents(table, events));
+    }
+    delta.writeHistory(
+        history -> history.putReplacement(command.getTableId(), command.getOtherTableId()));
+  }
+
+  void recordTruncation(Command.Truncate command) {
+    if (command.getPartitionNamesCount() == 0
+        && delta.toImage().supports(Feature.LABEL_LIFECYCLE)) {
+      Table table = delta.catalog.getTable(command.getTableId());
+      putEvents(table, table.events().toBuilder().setTruncateIndex(delta.journalIndex).build());
+    }
+  }
+
+  void releaseLabels(Command.ReleaseLabels command) {
+    delta.toImage().requireFeature(Feature.LABEL_LIFECYCLE, "CLEAN LABEL");
+    Database database = delta.catalog.getDatabase(command.getDatabase());
+    LabelRelease release = createRelease(database, command.getForce());
+    if (command.hasLabel()) {
+      delta
+          .history
+          .findLabel(database.id(), command.getLabel())
+          .ifPresent(label -> releaseLabel(database, label, release));
+      return;
+    }
+    // A release includes all earlier ones, except that only a forced one includes a forced one.
+    Stream<LabelRelease> earlierReleases =
+        database.labelReleases().stream()
+            .filter(earlier -> !command.getForce() && earlier.getKeptTableIdsCount() == 0);
+    delta.catalog =
+        delta.catalog.withDatabase(
+            database.withLabelReleases(
+                Stream.concat(earlierReleases, Stream.of(release)).toList()));
+  }
+
+  private void releaseLabel(Database database, LabelStatus label, LabelRelease release) {
+    require(
+        !delta.transactions.containsKey(label.getTxnId()),
+        ErrorCode.INVALID_TRANSACTION_STATE,
+        "Cannot release label=%s: txnId=%d has state=%s, expected VISIBLE or ABORTED",
+        label.getLabel(),
+        label.getTxnId(),
+        label.getState());
+    require(
+        label.getState() == TransactionState.ABORTED
+            || !delta.history.keepsTable(release, label.getTableId()),
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot release label=%s: its table may still be used or recovered. Add FORCE to let a retry load its rows a second time",
+        label.getLabel());
+    delta.writeHistory(history -> history.removeLabel(database.id(), label.getLabel()));
+  }
+
+  private LabelRelease createRelease(Database database, boolean force) {
+    Set<Long> keptTableIds = new TreeSet<>();
+    if (!force) {
+      keptTableIds.add(History.UNKNOWN_TABLE_ID);
+      for (Table table : delta.catalog.tables().values()) {
+        if (table.databaseId() == database.id()) {
+          keptTableIds.add(table.id());
+          keptTableIds.add(delta.history.getOriginalTableId(table.id()));
+        }
+      }
+    }
+    return LabelRelease.newBuilder()
+        .setJournalIndex(delta.journalIndex)
+        .addAllUnfinishedTxnIds(delta.transactions.keySet())
+        .addAllKeptTableIds(keptTableIds)
+        .build();
+  }
+
+  private void putEvents(Table table, TableEvents events) {
+    delta.catalog = delta.catalog.withTable(table.withEvents(events));
+  }
+}

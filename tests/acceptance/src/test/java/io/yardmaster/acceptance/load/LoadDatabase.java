@@ -1,0 +1,63 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.testing.TestCluster;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A database of the shared cluster. Loads use one coordinator, and statements another. */
+final class LoadDatabase {
+  private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+
+  private final String name = "loaded_" + DATABASE_COUNT.incrementAndGet();
+  private final Curl curl = Curl.ofRoot(TestCluster.getShared().getClient(0));
+
+  LoadDatabase() {
+    executeSql("CREATE DATABASE $db");
+  }
+
+  /** Runs {@code sql}, in which {@code $db} is this database, and returns each row as text. */
+  @CanIgnoreReturnValue
+  List<String> executeSql(String sql) {
+    return Lists.transform(
+        TestCluster.getShared().getClient(1).executeSql(sql.replace("$db", name)),
+        row -> row.values().toString());
+  }
+
+  JsonNode sendLoad(String table, String body, String... headers) {
+    return curl.sendPut(
+        "/api/%s/%s/_stream_load".formatted(name, table),
+        body,
+        ObjectArrays.concat("column_separator:,", headers));
+  }
+
+  @CanIgnoreReturnValue
+  JsonNode loadRows(String table, String body, String... headers) {
+    JsonNode reply = sendLoad(table, body, headers);
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Success");
+    return reply;
+  }
+
+  /** Asserts that the load fails and is not retryable. */
+  void assertLoadFails(String expectedMessage, String table, String body, String... headers) {
+    JsonNode reply = sendLoad(table, body, headers);
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo("Fail");
+    assertThat(reply.path("Message").asText()).contains(expectedMessage);
+    assertThat(reply.path("Retryable").asBoolean()).isFalse();
+  }
+
+  void commitLabel(String label) {
+    JsonNode reply =
+        curl.sendPut(
+            "/api/%s/_stream_load_2pc".formatted(name),
+            "",
+            "label:" + label,
+            "txn_operation:commit");
+    assertThat(reply.path("state").asText()).as("%s", reply).isEqualTo("VISIBLE");
+  }
+}
