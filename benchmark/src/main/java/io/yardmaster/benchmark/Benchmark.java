@@ -45,6 +45,8 @@ final class Benchmark implements AutoCloseable {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
   private static final int MAX_PRINTED_ERROR_COUNT = 8;
   private static final int MAX_CARRIER_THREAD_COUNT = 8;
+  private static final long MIN_FREE_DISK_BYTES = 6L << 30;
+  private static final Duration DISK_SPACE_TIMEOUT = Duration.ofMinutes(2);
 
   private final WorkloadOptions options;
   private final Deployment deployment;
@@ -125,10 +127,22 @@ final class Benchmark implements AutoCloseable {
             .formatted(warehouse.getTables().size(), warehouse.getTabletCount()));
     driver.createTables();
     Progress.print("Preloading the rows");
-    driver.preloadRows(options.rowsPerTablet);
+    driver.preloadRows(options.rowsPerTablet, this::waitForDiskSpace);
     limitCarrierThreads();
     Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
     driver.openConnections(options.getConnectionCount());
+  }
+
+  /** Compaction copies large data several times, and nodes that share a disk exit if it fills. */
+  private void waitForDiskSpace() {
+    if (deployment instanceof Deployment.Local local && warehouse.findLargeData().isPresent()) {
+      Path directory = local.cluster().getDirectory().path();
+      Polling.requireWithin(
+          DISK_SPACE_TIMEOUT,
+          "%d GiB of free space in %s; lower the node setting stale_rowset_retention or --today-rows"
+              .formatted(MIN_FREE_DISK_BYTES >> 30, directory),
+          () -> directory.toFile().getUsableSpace() >= MIN_FREE_DISK_BYTES);
+    }
   }
 
   private void warmUp(TrafficShape shape) {

@@ -97,12 +97,22 @@ public final class Driver implements AutoCloseable {
   }
 
   public void preloadRows(double rowsPerTablet) {
+    preloadRows(rowsPerTablet, () -> {});
+  }
+
+  /** Runs {@code throttle}, which may block, before each load. */
+  public void preloadRows(double rowsPerTablet, Runnable throttle) {
     List<Supplier<Load>> plan = new ArrayList<>();
     for (Function<RandomGenerator, Load> generator : loadGenerator.planPreload(rowsPerTablet)) {
       RandomGenerator random = seeds.split();
       plan.add(() -> generator.apply(random));
     }
-    runConcurrently(plan, load -> executeLoad(load.get()));
+    runConcurrently(
+        plan,
+        load -> {
+          throttle.run();
+          executeLoad(load.get());
+        });
     preloadEndNanos = DriverClock.readNanos();
   }
 

@@ -127,9 +127,12 @@ public final class LoadGenerator {
         .findFirst();
   }
 
-  /** Interleaves the partitions, so that concurrent loads go to different nodes. */
+  /**
+   * Starts with the largest partitions, so that the stale rowsets of their compactions expire
+   * before the disk is fullest.
+   */
   private Collection<Function<RandomGenerator, Load>> planLargeData(LargeData data) {
-    ListMultimap<Double, Function<RandomGenerator, Load>> loadsByProgress =
+    ListMultimap<Integer, Function<RandomGenerator, Load>> loadsByProgress =
         MultimapBuilder.treeKeys().arrayListValues().build();
     double[] shares = warehouse.computeGrowthShares();
     for (int rank = 0; rank < shares.length; rank++) {
@@ -140,7 +143,7 @@ public final class LoadGenerator {
         List<Function<RandomGenerator, Load>> loads =
             planPartition(table, age, (int) rowCount, data.startTime().toSecondOfDay());
         for (int index = 0; index < loads.size(); index++) {
-          loadsByProgress.put((double) index / loads.size(), loads.get(index));
+          loadsByProgress.put(index - loads.size(), loads.get(index));
         }
       }
     }
