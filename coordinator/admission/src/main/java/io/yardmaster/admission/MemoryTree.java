@@ -85,7 +85,7 @@ final class MemoryTree {
         new Branch(
             MemoryShare.RESULT_CACHE, RESULT_CACHE_BYTES.name(), cacheBytes, RESULT_CACHE_PERCENT),
         new Branch(MemoryShare.STATEMENT_TEXT, DERIVED_LIMIT, heapBytes / 8, 2),
-        new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 5, 2),
+        new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 4, 2),
         new Branch(MemoryShare.PREPARED_STATEMENTS, DERIVED_LIMIT, heapBytes / 16, 1));
   }
 }

@@ -2,6 +2,7 @@ package io.yardmaster.planner;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -66,7 +67,7 @@ final class PlannerFixture {
                 ? ""
                 : " where " + describeExpression(scan.predicate(), names));
       }
-      case LogicalPlan.Values values -> values.rows().size() + " rows";
+      case LogicalPlan.Values values -> Iterables.size(values.rows()) + " rows";
       case LogicalPlan.Project _ -> inputs;
       case LogicalPlan.Join join ->
           "%s/%d%s(%s)"

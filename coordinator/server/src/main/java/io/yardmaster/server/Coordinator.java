@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
@@ -182,7 +183,7 @@ public final class Coordinator implements AutoCloseable {
             new SecureRandom());
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
-        new SessionManager(cluster, authenticator, parser, planner, executor, loads);
+        new SessionManager(cluster, admission, authenticator, parser, planner, executor, loads);
 
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);
@@ -200,10 +201,14 @@ public final class Coordinator implements AutoCloseable {
     removalHandler.registerMethods(cluster);
 
     awaitWarmUp(cluster);
+    ConnectionLimiter mysqlConnections =
+        admission.createMysqlConnectionLimiter(settings.get(StatementSettings.MAX_CONNECTIONS));
+    ConnectionLimiter httpConnections =
+        admission.createHttpConnectionLimiter(settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
     addComponent(clientPorts)
         .open(
-            () -> MysqlServer.start(settings, sessions, authenticator, registry),
-            () -> HttpServer.start(settings, router));
+            () -> MysqlServer.start(settings, sessions, authenticator, admission, mysqlConnections),
+            () -> HttpServer.start(settings, router, httpConnections));
   }
 
   /** Without a master it gives up early, so that {@code /api/ready} can tell an operator why. */

@@ -1,5 +1,6 @@
 package io.yardmaster.sql;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.sql.grammar.SqlParser;
 import java.util.Arrays;
 import org.antlr.v4.runtime.atn.ATNConfigSet;
@@ -52,6 +53,7 @@ final class PredictionCache {
     protected ATNConfigSet computeReachSet(
         ATNConfigSet closure, int tokenType, boolean fullContext) {
       SqlLimits.checkLimit("the parser's look-ahead", ++stepCount, SqlLimits.MAX_LOOK_AHEAD_STEPS);
+      RequestControl.checkCurrent();
       return super.computeReachSet(closure, tokenType, fullContext);
     }
   }

@@ -3,6 +3,7 @@ package io.yardmaster.sql;
 import static io.yardmaster.sql.SqlText.LEFT_PARENTHESIS;
 import static io.yardmaster.sql.SqlText.RIGHT_PARENTHESIS;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -115,6 +116,12 @@ public final class SqlTextParser {
         ParserRuleContext context, int state, int ruleIndex, int precedence) {
       incrementDepth();
       super.enterRecursionRule(context, state, ruleIndex, precedence);
+    }
+
+    @Override
+    public Token consume() {
+      RequestControl.checkCurrent();
+      return super.consume();
     }
 
     @Override

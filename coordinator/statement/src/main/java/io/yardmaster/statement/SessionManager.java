@@ -1,5 +1,6 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.planner.QueryPlanner;
@@ -16,6 +17,7 @@ import java.util.Collection;
 /** The entry point of the SQL front end: opens sessions for authenticated clients. Thread-safe. */
 public final class SessionManager {
   private final ClusterContext cluster;
+  private final Admission admission;
   private final SessionRegistry registry;
   private final SessionVariables globalVariables;
   private final StatementDispatcher dispatcher;
@@ -23,6 +25,7 @@ public final class SessionManager {
 
   public SessionManager(
       ClusterContext cluster,
+      Admission admission,
       Authenticator authenticator,
       SqlTextParser parser,
       QueryPlanner planner,
@@ -30,6 +33,7 @@ public final class SessionManager {
       LoadService loads) {
 
     this.cluster = cluster;
+    this.admission = admission;
     this.registry = new SessionRegistry(cluster);
     this.globalVariables = SessionVariables.fromSettings(cluster.settings());
     this.dispatcher =
@@ -51,7 +55,7 @@ public final class SessionManager {
   public SqlSession openSession(int connectionId, Identity identity, Runnable disconnectAction) {
     Session session = new Session(connectionId, identity, globalVariables, disconnectAction);
     registry.addSession(session);
-    return new SqlSession(session, registry, cluster, dispatcher, recorder);
+    return new SqlSession(session, registry, cluster, admission, dispatcher, recorder);
   }
 
   public Collection<Session> listSessions() {

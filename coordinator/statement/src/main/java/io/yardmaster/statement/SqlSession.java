@@ -1,5 +1,6 @@
 package io.yardmaster.statement;
 
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
@@ -26,6 +27,7 @@ public final class SqlSession implements AutoCloseable {
   private final Session state;
   private final SessionRegistry registry;
   private final ClusterContext cluster;
+  private final Admission admission;
   private final StatementDispatcher dispatcher;
   private final StatementRecorder recorder;
 
@@ -33,11 +35,13 @@ public final class SqlSession implements AutoCloseable {
       Session state,
       SessionRegistry registry,
       ClusterContext cluster,
+      Admission admission,
       StatementDispatcher dispatcher,
       StatementRecorder recorder) {
     this.state = state;
     this.registry = registry;
     this.cluster = cluster;
+    this.admission = admission;
     this.dispatcher = dispatcher;
     this.recorder = recorder;
   }
@@ -77,9 +81,9 @@ public final class SqlSession implements AutoCloseable {
   }
 
   private <T> T runInContext(StatementRequest request, Function<StatementContext, T> action) {
-    StatementContext context = state.beginStatement(request, cluster);
+    StatementContext context = state.beginStatement(request, cluster, admission);
     try (context) {
-      return action.apply(context);
+      return context.getControl().callAsCurrent(() -> action.apply(context));
     } catch (RuntimeException e) {
       YardmasterException error =
           e instanceof EngineException failure

@@ -3,6 +3,7 @@ package io.yardmaster.statement;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.getSourceText;
 
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.LoadService;
@@ -34,7 +35,6 @@ import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.SessionStatements;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
-import io.yardmaster.statement.support.MemoryBudget;
 import io.yardmaster.statement.write.InsertStatements;
 import io.yardmaster.statement.write.UpdateStatements;
 import java.util.List;
@@ -50,12 +50,6 @@ final class StatementDispatcher {
   private final LoadService loads;
   private final SessionStatements sessionStatements;
   private final ReadStatements readStatements;
-  private final MemoryBudget treeBudget =
-      new MemoryBudget("parse trees", Runtime.getRuntime().maxMemory() / 4);
-  private final TreeMemory treeMemory = new TreeMemory(treeBudget);
-
-  /** A query drops its trees once it is planned; other statements keep them while they run. */
-  private final TreeMemory retainedTreeMemory = new TreeMemory(treeBudget.createLongTermShare());
 
   StatementDispatcher(
       SqlTextParser parser,
@@ -77,12 +71,23 @@ final class StatementDispatcher {
           ErrorCode.SYNTAX_ERROR, "The parameter marker ? is valid only in a prepared statement");
     }
     sessionStatements.applyVariableHints(context);
+    // A query drops its trees once it is planned; other statements keep them while they run.
     if (context.getText().isQuery()) {
-      QueryPlan plan =
-          treeMemory.runReserved(context.getText(), () -> queries.planStatement(context));
-      return queries.sendResult(context, plan, sink);
+      return queries.sendResult(context, planQuery(context), sink);
     }
-    return retainedTreeMemory.runReserved(context.getText(), () -> parseAndExecute(context, sink));
+    return context
+        .getTreeMemory()
+        .runReserved(
+            ResourceGroup.RETAINED_PARSE_TREES,
+            context.getText(),
+            () -> parseAndExecute(context, sink));
+  }
+
+  private QueryPlan planQuery(StatementContext context) {
+    return context
+        .getTreeMemory()
+        .runReserved(
+            ResourceGroup.PARSE_TREES, context.getText(), () -> queries.planStatement(context));
   }
 
   private StatementResult parseAndExecute(StatementContext context, ResultSink sink) {
@@ -91,6 +96,7 @@ final class StatementDispatcher {
       throw createUnsupportedError(getSourceText(statement.unsupportedStatement()));
     }
     if (statement.readStatement() != null) {
+      context.beginRead();
       return readStatements.executeStatement(statement.readStatement(), context, sink);
     }
     if (statement.sessionStatement() != null) {
@@ -104,14 +110,16 @@ final class StatementDispatcher {
   /** Checks a statement without running it. Only the columns of a query are known in advance. */
   List<ResultColumn> describeStatement(StatementContext context) {
     if (!context.getText().isQuery()) {
-      treeMemory.runReserved(
-          context.getText(), () -> InsertRows.parseStatement(parser, context.getText()));
+      context
+          .getTreeMemory()
+          .runReserved(
+              ResourceGroup.PARSE_TREES,
+              context.getText(),
+              () -> InsertRows.parseStatement(parser, context.getText()));
       return List.of();
     }
     try {
-      return treeMemory
-          .runReserved(context.getText(), () -> queries.planStatement(context))
-          .columns();
+      return planQuery(context).columns();
     } catch (YardmasterException e) {
       // NULL stands in for each parameter, which LIMIT and some functions refuse.
       boolean mayDependOnParameters =

@@ -7,7 +7,10 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +109,31 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Thread.class, Executors.class)
+        .check(CLASSES);
+  }
+
+  /** The exceptions hold Raft's tasks, a socket's bytes, password checks and disk space. */
+  @Test
+  void keepsHeapSizingAndRequestQueuesInAdmission() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            Stream.concat(Stream.of("admission"), FROZEN_MODULES.stream())
+                .map(ArchitectureTest::getPackagePattern)
+                .toArray(String[]::new))
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(SerialExecutors|ChannelInput|Authenticator|KafkaConnectorRoute|SpooledLoadBody)")
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
+        .orShould()
+        .callMethod(Thread.class, "yield")
+        .orShould()
+        .dependOnClassesThat()
+        .areAssignableTo(Semaphore.class)
+        .orShould()
+        .dependOnClassesThat()
+        .areAssignableTo(BlockingQueue.class)
         .check(CLASSES);
   }
 

@@ -277,7 +277,10 @@ final class ColumnMapping {
   }
 
   private HeaderExpression compileExpression(String description, Expr expression) {
-    return new HeaderExpression(description, expression, slots.stream().map(Field::type).toList());
+    return new HeaderExpression(
+        description,
+        expression,
+        binder.getCompiler().compile(expression, slots.stream().map(Field::type).toList()));
   }
 
   private int findSlot(int columnId) {

@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.protocol.DataType;
 import java.time.ZoneId;
 import java.util.List;
@@ -27,4 +28,7 @@ public interface ExpressionBinder {
       @Nullable DataType targetType,
       ZoneId timeZone,
       boolean strict);
+
+  /** Returns the compiler for the results of {@link #bindExpression}. */
+  ExpressionCompiler getCompiler();
 }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
@@ -15,7 +14,6 @@ import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Status;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** A compiled expression of a header. An evaluation error rejects only the row that causes it. */
@@ -25,10 +23,10 @@ final class HeaderExpression {
   private final Evaluator evaluator;
   private final BitSet inputSlots = new BitSet();
 
-  HeaderExpression(String description, Expr expression, List<DataType> slotTypes) {
+  HeaderExpression(String description, Expr expression, Evaluator evaluator) {
     this.description = description;
     type = expression.type();
-    evaluator = BuiltInFunctions.COMPILER.compile(expression, slotTypes);
+    this.evaluator = evaluator;
     expression.forEachNode(
         node -> {
           if (node instanceof Expr.ColumnReference reference) {

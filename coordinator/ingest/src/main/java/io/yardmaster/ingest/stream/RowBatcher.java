@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -89,8 +89,7 @@ final class RowBatcher implements RowConsumer {
       batchBytes = 0;
       lineNumbers.clear();
       unsequencedRows.clear();
-      // Virtual threads are not preempted, so a large load would hold up the small ones.
-      LockSupport.parkNanos(1);
+      RequestControl.checkCurrent();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.ImmutableList;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -66,6 +67,7 @@ public final class ExpressionConverter {
   }
 
   public RexNode toCalcite(Expr expression) {
+    RequestControl.checkCurrent();
     RelDataType type = TypeConverter.toCalcite(expression.type());
     if (expression instanceof ColumnReference column) {
       return builder.makeInputRef(type, column.index());
@@ -121,6 +123,7 @@ public final class ExpressionConverter {
   }
 
   public Expr toEngine(RexNode node) {
+    RequestControl.checkCurrent();
     DataType type = TypeConverter.toEngine(node.getType());
     return switch (node) {
       case RexInputRef column -> new ColumnReference(column.getIndex(), type);

@@ -1,6 +1,8 @@
 package io.yardmaster.planner.algebra;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
@@ -58,9 +60,13 @@ public final class SourceNode extends AbstractRelNode {
           scan.estimatedRowCount());
     }
     LogicalPlan.Values values = (LogicalPlan.Values) source;
+    Iterable<List<Expr.Constant>> rows =
+        Iterables.transform(values.rows(), row -> selectElements(row, indexes));
+    // Literal rows stay a list, so that equal plans compare as equal.
     return new LogicalPlan.Values(
         selectElements(values.types(), indexes),
-        values.rows().stream().map(row -> selectElements(row, indexes)).toList());
+        values.rows() instanceof List ? ImmutableList.copyOf(rows) : rows,
+        values.estimatedRowCount());
   }
 
   private static <T> List<T> selectElements(List<T> elements, List<Integer> indexes) {

@@ -5,7 +5,10 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.FunctionResolver;
 import io.yardmaster.planner.expression.Slots;
+import io.yardmaster.sql.InsertRows;
+import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.tree.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -31,10 +34,6 @@ final class BindingContext {
     this.arguments = arguments;
     this.slots = new Slots(arguments.values(), session);
     this.functions = new FunctionResolver(slots);
-  }
-
-  SqlTextParser getParser() {
-    return parser;
   }
 
   StatementArguments getArguments() {
@@ -63,6 +62,12 @@ final class BindingContext {
 
   long allocateBlockId() {
     return blockCount++;
+  }
+
+  /** Tokenizes twice, so that a statement holds no tokens while it waits for their memory. */
+  Query parseView(String queryText) {
+    session.reserveViewMemory(InsertRows.countTreeTokens(SqlText.tokenize(queryText)));
+    return parser.parseQuery(SqlText.tokenize(queryText));
   }
 
   /** Looks a relation up, and records that the plan depends on the result. */

@@ -2,6 +2,7 @@ package io.yardmaster.planner.binder;
 
 import static io.yardmaster.sql.SqlLimits.checkLimit;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.RelNode;
@@ -46,6 +47,7 @@ final class PlanLimits {
 
   /** Counts a table, or a SELECT without one. */
   void countSource() {
+    RequestControl.checkCurrent();
     checkLimit("the number of table references", ++sourceCount, MAX_SOURCE_COUNT);
   }
 
@@ -54,6 +56,7 @@ final class PlanLimits {
   }
 
   void countExpression(Expr expression) {
+    RequestControl.checkCurrent();
     totalExpressionSize += countNodes(expression, 0);
     checkLimit("the total size of expressions", totalExpressionSize, MAX_TOTAL_EXPRESSION_SIZE);
   }
@@ -69,6 +72,7 @@ final class PlanLimits {
   }
 
   void countNameLookup(int candidateCount) {
+    RequestControl.checkCurrent();
     nameComparisonCount += candidateCount;
     checkLimit(
         "the number of names times the number of columns",

@@ -15,7 +15,6 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.tree.TableReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +83,7 @@ final class TableBinder {
       case CatalogRelation.View(ViewDefinition view) ->
           new QueryBinder(context)
               .bindQuery(
-                  context.getParser().parseQuery(SqlText.tokenize(view.getQueryText())),
+                  context.parseView(view.getQueryText()),
                   scope.enterView(view.getDefaultDatabase()))
               .rename(qualifier, view.getColumnNamesList());
     };

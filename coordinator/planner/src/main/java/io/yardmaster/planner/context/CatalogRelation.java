@@ -20,8 +20,8 @@ public sealed interface CatalogRelation {
   interface RowSource {
     /**
      * Returns values in the engine's representation, such as Long for every integer. Rows that
-     * {@code filter} excludes may be left out.
+     * {@code filter} excludes may be left out. A large table computes each row when it is read.
      */
-    List<List<@Nullable Object>> listRows(RowFilter filter);
+    Iterable<List<@Nullable Object>> listRows(RowFilter filter);
   }
 }

@@ -38,4 +38,7 @@ public interface PlanningContext {
    * @param insideView whether a view's definition names it, and not the user's own text
    */
   CatalogRelation resolveRelation(String database, String name, boolean insideView);
+
+  /** Waits until the trees of a view with {@code tokenCount} tokens fit into memory, or throws. */
+  default void reserveViewMemory(int tokenCount) {}
 }

@@ -3,7 +3,6 @@ package io.yardmaster.planner.expression;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.type.Casts;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Status;
@@ -125,7 +124,7 @@ public final class ConstantFolder {
   public static Constant requireConstant(Expr folded) {
     return folded instanceof Constant constant
         ? constant
-        : BuiltInFunctions.COMPILER.evaluateConstant(folded);
+        : InterruptibleFunctions.COMPILER.evaluateConstant(folded);
   }
 
   private static List<Expr> removeAll(List<Expr> operands, Constant identity) {
@@ -148,7 +147,7 @@ public final class ConstantFolder {
       return castConstant((Constant) call.arguments().getFirst(), call.type());
     }
     try {
-      return BuiltInFunctions.COMPILER.evaluateConstant(call);
+      return InterruptibleFunctions.COMPILER.evaluateConstant(call);
     } catch (EngineException e) {
       if (e.getStatus() != Status.EVALUATION_ERROR) {
         throw e;

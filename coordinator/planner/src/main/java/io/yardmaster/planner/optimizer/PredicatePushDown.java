@@ -1,5 +1,6 @@
 package io.yardmaster.planner.optimizer;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
 import java.util.List;
 import org.apache.calcite.plan.RelOptRule;
@@ -33,7 +34,13 @@ final class PredicatePushDown {
   private PredicatePushDown() {}
 
   static RelNode pushDown(RelNode root) {
-    HepPlanner planner = new HepPlanner(PROGRAM);
+    HepPlanner planner =
+        new HepPlanner(PROGRAM) {
+          @Override
+          public void checkCancel() {
+            RequestControl.checkCurrent();
+          }
+        };
     planner.setLargePlanMode(true);
     planner.setRoot(root);
     return planner.findBestExp();

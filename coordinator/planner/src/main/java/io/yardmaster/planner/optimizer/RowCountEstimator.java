@@ -1,5 +1,6 @@
 package io.yardmaster.planner.optimizer;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.IdentityHashMap;
@@ -25,6 +26,7 @@ final class RowCountEstimator {
   }
 
   Estimate getEstimate(RelNode node) {
+    RequestControl.checkCurrent();
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       estimate = computeEstimate(node);

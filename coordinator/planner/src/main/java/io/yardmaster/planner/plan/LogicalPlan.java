@@ -54,11 +54,14 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /** Literal rows. There may be no rows, and rows without columns. */
-  record Values(List<DataType> types, List<List<Expr.Constant>> rows) implements LogicalPlan {
-    @Override
-    public double estimatedRowCount() {
-      return rows.size();
+  /**
+   * Literal rows, or those of a virtual table, which are computed during each iteration and may not
+   * fit the heap together. There may be no rows, and rows without columns.
+   */
+  record Values(List<DataType> types, Iterable<List<Expr.Constant>> rows, double estimatedRowCount)
+      implements LogicalPlan {
+    public Values(List<DataType> types, List<List<Expr.Constant>> rows) {
+      this(types, rows, rows.size());
     }
   }
 

@@ -6,8 +6,8 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.Settings;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
@@ -68,7 +68,7 @@ public final class DistributedQueryExecutor implements QueryExecutor {
                 new QueryMemory(admission),
                 new StageDispatcher(
                     settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
-                BuiltInFunctions.COMPILER,
+                InterruptibleFunctions.COMPILER,
                 settings.get(QuerySettings.LARGE_TABLET_COUNT),
                 settings.get(QuerySettings.LARGE_ROW_COUNT)),
             cacheBytes == 0 ? null : new ResultCache(cacheBytes, meterRegistry, eventLoop),

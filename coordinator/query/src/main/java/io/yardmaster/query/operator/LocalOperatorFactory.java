@@ -1,5 +1,6 @@
 package io.yardmaster.query.operator;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCompiler;
@@ -11,12 +12,11 @@ import io.yardmaster.engine.operator.ProjectOperator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.OperatorFactory;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.plan.PlanNodes;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the operators that run on the coordinator. */
 public final class LocalOperatorFactory {
@@ -66,12 +66,10 @@ public final class LocalOperatorFactory {
   }
 
   private static Operator createValues(LogicalPlan.Values values) {
-    List<Batch> batches = new ArrayList<>();
-    for (List<List<Expr.Constant>> rows : Lists.partition(values.rows(), Batch.TARGET_ROW_COUNT)) {
-      BatchBuilder batch = new BatchBuilder(values.types(), rows.size());
-      rows.forEach(row -> batch.appendValues(row.stream().map(Expr.Constant::value).toArray()));
-      batches.add(batch.build());
-    }
-    return new ValuesOperator(values.types(), batches.iterator());
+    Iterator<List<@Nullable Object>> rows =
+        Iterators.transform(
+            values.rows().iterator(),
+            row -> Lists.<Expr.Constant, @Nullable Object>transform(row, Expr.Constant::value));
+    return new ValuesOperator(values.types(), new RowBatchIterator(values.types(), rows));
   }
 }

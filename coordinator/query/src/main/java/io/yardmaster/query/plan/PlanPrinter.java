@@ -89,7 +89,7 @@ public final class PlanPrinter {
         switch (operator) {
           case LogicalPlan.Scan _ ->
               throw new IllegalArgumentException("A scan is not an operation");
-          case LogicalPlan.Values values -> "Values rows=" + values.rows().size();
+          case LogicalPlan.Values values -> "Values rows=" + (long) values.estimatedRowCount();
           case LogicalPlan.UnionAll _ -> "UnionAll";
           case LogicalPlan.Filter filter ->
               "Filter " + formatExpression(filter.predicate(), columns);

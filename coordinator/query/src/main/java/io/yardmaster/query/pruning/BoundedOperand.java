@@ -3,8 +3,8 @@ package io.yardmaster.query.pruning;
 import com.google.common.collect.ImmutableSet;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ interface BoundedOperand {
   private static @Nullable Object evaluateCall(Expr.Call call, @Nullable Object firstArgument) {
     List<Expr> arguments = new ArrayList<>(call.arguments());
     arguments.set(0, new Expr.Constant(arguments.getFirst().type(), firstArgument));
-    return BuiltInFunctions.COMPILER
+    return InterruptibleFunctions.COMPILER
         .evaluateConstant(new Expr.Call(call.function(), call.type(), arguments))
         .value();
   }

@@ -38,6 +38,7 @@ public record BasicAuthentication(Authenticator authenticator) {
             Futures.await(
                 authenticator.authenticate(
                     credentials.get(0), credentials.get(1), call.remoteAddress().getAddress()));
+        call.authenticationListener().run();
         return route.handleCall(call, identity).exceptionally(BasicAuthentication::describeFailure);
       } catch (YardmasterException e) {
         return describeFailure(e).toFuture();

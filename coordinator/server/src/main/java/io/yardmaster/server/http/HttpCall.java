@@ -16,6 +16,7 @@ import java.util.Optional;
  * One HTTP request, whose body may still be arriving.
  *
  * @param headers by lower-case name; the differing values of a repeated header are joined by commas
+ * @param authenticationListener tells the connection that its client has authenticated
  */
 public record HttpCall(
     Map<String, String> pathParameters,
@@ -23,7 +24,8 @@ public record HttpCall(
     Map<String, String> headers,
     RequestBody body,
     InetSocketAddress remoteAddress,
-    boolean encrypted) {
+    boolean encrypted,
+    Runnable authenticationListener) {
 
   /** Returns the decoded path segment that matched <code>{name}</code> in the route's pattern. */
   public String getPathParameter(String name) {

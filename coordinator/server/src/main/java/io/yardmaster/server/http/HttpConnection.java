@@ -66,6 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final HttpRouter router;
   private final boolean allowsKeepAlive;
+  private final Runnable authenticationListener;
 
   /** Holds at most what one socket read decodes to, because reading stops while it has entries. */
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
@@ -74,10 +75,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean draining;
   private boolean inputEnded;
 
-  HttpConnection(Channel channel, HttpRouter router, boolean allowsKeepAlive) {
+  HttpConnection(
+      Channel channel,
+      HttpRouter router,
+      boolean allowsKeepAlive,
+      Runnable authenticationListener) {
     this.channel = channel;
     this.router = router;
     this.allowsKeepAlive = allowsKeepAlive;
+    this.authenticationListener = authenticationListener;
   }
 
   @Override
@@ -175,7 +181,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               HttpCall.decodeHeaders(request.headers()),
               exchange.body,
               (InetSocketAddress) channel.remoteAddress(),
-              channel.pipeline().get(SslHandler.class) != null);
+              channel.pipeline().get(SslHandler.class) != null,
+              authenticationListener);
     } catch (IllegalArgumentException e) {
       return HttpReply.ofEnvelope(400, 400, "Bad Request", e.getMessage()).toFuture();
     }

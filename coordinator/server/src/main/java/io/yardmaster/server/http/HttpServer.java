@@ -15,6 +15,8 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.server.ClientListener;
@@ -22,7 +24,6 @@ import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.security.SecuritySettings;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Listens for HTTP clients. With a certificate, the same port also serves HTTPS. */
@@ -33,9 +34,6 @@ public final class HttpServer implements AutoCloseable {
   /** The header columns of a wide table is long. */
   private static final int MAX_HEADER_BYTES = 32 * 1024;
 
-  /** A connection buffers up to 96 KiB of headers and body before its load is admitted. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 256 * 1024;
-
   /** The loads that fit in one socket read of 64 KiB. Above this, Netty closes the connection. */
   private static final int MAX_PIPELINE_DEPTH = 512;
 
@@ -43,25 +41,17 @@ public final class HttpServer implements AutoCloseable {
   private final Optional<SslContext> tls;
   private final boolean tlsRequired;
   private final Duration idleTimeout;
-  private final Semaphore connectionSlots;
-
-  /** Never kept alive: after a burst, idle pooled connections would lock out all other clients. */
-  private final int reservedSlotCount;
+  private final ConnectionLimiter connections;
 
   private final ClientListener listener;
 
-  private HttpServer(Settings settings, HttpRouter router, Optional<SslContext> tls) {
+  private HttpServer(Settings settings, HttpRouter router, ConnectionLimiter connections) {
+    this.connections = connections;
     this.router = router;
-    this.tls = tls;
+    tls = ClientTls.createContext(settings);
     tlsRequired = settings.get(SecuritySettings.CLIENT_TLS_REQUIRED);
     idleTimeout = settings.get(HttpSettings.HTTP_IDLE_TIMEOUT);
-    int maxConnectionCount =
-        Math.clamp(
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION,
-            1,
-            settings.get(HttpSettings.MAX_HTTP_CONNECTIONS));
-    connectionSlots = new Semaphore(maxConnectionCount);
-    reservedSlotCount = Math.ceilDiv(maxConnectionCount, 10);
+
     // Not epoll, which ignores back-pressure once a client has closed its output.
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -76,8 +66,9 @@ public final class HttpServer implements AutoCloseable {
             this::acceptConnection);
   }
 
-  public static HttpServer start(Settings settings, HttpRouter router) {
-    return new HttpServer(settings, router, ClientTls.createContext(settings));
+  public static HttpServer start(
+      Settings settings, HttpRouter router, ConnectionLimiter connections) {
+    return new HttpServer(settings, router, connections);
   }
 
   public int getPort() {
@@ -91,11 +82,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (!connectionSlots.tryAcquire()) {
+    ConnectionLimiter.ConnectionPermit permit = connections.tryAcquirePermit(channel::close);
+    if (permit == null) {
       channel.close();
       return;
     }
-    channel.closeFuture().addListener(_ -> connectionSlots.release());
+    channel.closeFuture().addListener(_ -> permit.close());
 
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     ChannelPipeline pipeline = channel.pipeline();
@@ -112,10 +104,12 @@ public final class HttpServer implements AutoCloseable {
             // Loaders send a control character such as 0x01 as the value of column_separator.
             .setHeadersFactory(
                 DefaultHttpHeadersFactory.headersFactory().withValueValidation(false));
+    // Otherwise idle pooled connections would lock out all other clients after a burst.
+    Budget budget = connections.getBudget();
+    boolean allowsKeepAlive = budget.getFreeAmount() >= Math.ceilDiv(budget.getLimit(), 10);
     pipeline.addLast(
         new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
         new HttpServerCodec(decoding, MAX_PIPELINE_DEPTH),
-        new HttpConnection(
-            channel, router, connectionSlots.availablePermits() >= reservedSlotCount));
+        new HttpConnection(channel, router, allowsKeepAlive, permit::markAuthenticated));
   }
 }

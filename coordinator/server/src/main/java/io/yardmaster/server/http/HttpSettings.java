@@ -11,7 +11,7 @@ public final class HttpSettings {
           "max_http_connections",
           10_000,
           1,
-          "Number of HTTP connections beyond which new ones are closed.");
+          "Number of HTTP connections beyond which a new one replaces the oldest unauthenticated one, or is closed.");
   public static final Setting<Duration> HTTP_IDLE_TIMEOUT =
       Setting.ofDuration(
           "http_idle_timeout",

@@ -21,9 +21,12 @@ public final class RequestBody extends InputStream {
 
   private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
 
-  private final ByteBuf buffer = Unpooled.buffer(0);
   private final Runnable resumeReading;
   private final long startNanos = System.nanoTime();
+
+  /** Outside the heap, because it fills before admission knows the request. */
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+
   private Duration timeout = Duration.ofMinutes(1);
   private Runnable stallListener = () -> {};
   private long estimatedLength;
@@ -124,7 +127,10 @@ public final class RequestBody extends InputStream {
   }
 
   synchronized void append(ByteBuf content, boolean last) {
-    if (failure == null) {
+    if (failure == null && content.isReadable()) {
+      if (buffer.maxCapacity() == 0) {
+        buffer = content.alloc().directBuffer(content.readableBytes());
+      }
       buffer.discardReadBytes().writeBytes(content);
     }
     if (estimatedLength == 0 && isFull()) {
@@ -156,6 +162,7 @@ public final class RequestBody extends InputStream {
 
   /** The request may wait seconds for its reply, and nothing accounts for this memory meanwhile. */
   private void freeBuffer() {
-    buffer.clear().capacity(0);
+    buffer.release();
+    buffer = Unpooled.EMPTY_BUFFER;
   }
 }

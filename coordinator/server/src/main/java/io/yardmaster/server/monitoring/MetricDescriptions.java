@@ -37,7 +37,6 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
       case "yardmaster.master.report" -> "Time to compare a node's report with the metadata";
       case "yardmaster.master.reported.replicas" -> "Replicas in the compared reports";
-      case "yardmaster.mysql.connections" -> "Open MySQL connections";
       case "yardmaster.planner.cache_hits" -> "Queries that used a cached plan";
       case "yardmaster.planner.cache_misses" -> "Queries that found no valid cached plan";
       case "yardmaster.query.fragments" -> "Fragments sent to storage nodes";

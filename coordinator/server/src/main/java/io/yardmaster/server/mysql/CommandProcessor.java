@@ -4,6 +4,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlLimits;
@@ -177,7 +178,9 @@ final class CommandProcessor implements AutoCloseable {
     preparedStatements.put(
         ++lastStatementId,
         new PreparedStatement(
-            text, session.getState().getDatabase(), resources.preparedStatementMemory()));
+            text,
+            session.getState().getDatabase(),
+            resources.admission().getMemory(MemoryShare.PREPARED_STATEMENTS)));
     responses.writePrepareOk(lastStatementId, text.parameterCount(), columns, getStatus());
   }
 

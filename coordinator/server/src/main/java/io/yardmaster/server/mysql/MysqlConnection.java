@@ -3,6 +3,8 @@ package io.yardmaster.server.mysql;
 import com.google.common.base.Strings;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
+import io.yardmaster.admission.ConnectionLimiter;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.statement.SqlSession;
 import io.yardmaster.statement.security.AuditLog;
 import io.yardmaster.statement.security.Identity;
@@ -12,7 +14,6 @@ import io.yardmaster.statement.session.StatementSettings;
 import io.yardmaster.statement.session.SystemVariables;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,17 +31,18 @@ final class MysqlConnection implements Runnable {
   private final PacketChannel packets;
   private final Handshake handshake;
   private final ResponseWriter responses;
-  private final Semaphore connectionSlots;
+  private final ConnectionLimiter connections;
   private final int connectionId;
 
   /** Null during the handshake. The event loop reads it when the channel closes. */
   private volatile @Nullable CommandProcessor processor;
 
-  MysqlConnection(SocketChannel channel, ServerResources resources, Semaphore connectionSlots) {
+  MysqlConnection(SocketChannel channel, ServerResources resources, ConnectionLimiter connections) {
     this.channel = channel;
     this.resources = resources;
-    this.connectionSlots = connectionSlots;
-    this.packets = new PacketChannel(channel, resources.commandMemory());
+    this.connections = connections;
+    this.packets =
+        new PacketChannel(channel, resources.admission().getQueue(ResourceGroup.STATEMENT_TEXT));
     this.handshake = new Handshake(packets, resources, channel.remoteAddress().getAddress());
     this.responses = new ResponseWriter(packets, handshake);
     this.connectionId = resources.sessions().allocateConnectionId();
@@ -67,18 +69,20 @@ final class MysqlConnection implements Runnable {
 
   /** An exception from this method ends the connection; a failed command does not. */
   private void serveClient() {
-    if (!connectionSlots.tryAcquire()) {
+    ConnectionLimiter.ConnectionPermit permit = connections.tryAcquirePermit(channel::close);
+    if (permit == null) {
       throw new ProtocolException(
           MysqlError.TOO_MANY_CONNECTIONS,
           "Too many connections; see the setting " + StatementSettings.MAX_CONNECTIONS.name());
     }
-    channel.closeFuture().addListener(_ -> connectionSlots.release());
+    channel.closeFuture().addListener(_ -> permit.close());
     Future<?> handshakeTimeout =
         channel
             .eventLoop()
             .schedule(() -> channel.close(), Handshake.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     try {
       logIn(handshake.greetClient(connectionId));
+      permit.markAuthenticated();
     } finally {
       handshakeTimeout.cancel(false);
     }
@@ -130,6 +134,7 @@ final class MysqlConnection implements Runnable {
   private void startSession(Identity identity, String database, CharacterSet characterSet) {
     findProcessor().ifPresent(CommandProcessor::close);
     SqlSession session = resources.sessions().openSession(connectionId, identity, channel::close);
+    packets.setUser(identity.user());
     session.getState().setCharacterSet(characterSet);
     responses.setCharacterSet(characterSet);
     boolean allowsMultipleStatements =

@@ -1,11 +1,11 @@
 package io.yardmaster.server.mysql;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.rpc.netty.Sockets;
@@ -14,11 +14,8 @@ import io.yardmaster.server.ClientTls;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
-import io.yardmaster.statement.session.StatementSettings;
-import io.yardmaster.statement.support.MemoryBudget;
 import java.security.SecureRandom;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 
 /** Listens for MySQL clients. */
@@ -34,26 +31,18 @@ public final class MysqlServer implements AutoCloseable {
   private static final long MAX_UNSENT_BYTES = 128 << 10;
 
   private final ClientListener listener;
-  private final Runnable gaugeRemover;
 
-  private MysqlServer(ClientListener listener, Runnable gaugeRemover) {
+  private MysqlServer(ClientListener listener) {
     this.listener = listener;
-    this.gaugeRemover = gaugeRemover;
   }
 
   public static MysqlServer start(
       Settings settings,
       SessionManager sessions,
       Authenticator authenticator,
-      MeterRegistry registry) {
-    ServerResources resources = createResources(settings, sessions, authenticator);
-    int maxConnections = settings.get(StatementSettings.MAX_CONNECTIONS);
-    Semaphore connectionSlots = new Semaphore(maxConnections);
-    Gauge connectionGauge =
-        Gauge.builder(
-                "yardmaster.mysql.connections",
-                () -> maxConnections - connectionSlots.availablePermits())
-            .register(registry);
+      Admission admission,
+      ConnectionLimiter connections) {
+    ServerResources resources = createResources(settings, sessions, authenticator, admission);
 
     ThreadFactory connectionThreads = Thread.ofVirtual().name("mysql-connection").factory();
 
@@ -64,17 +53,14 @@ public final class MysqlServer implements AutoCloseable {
             createBootstrap(),
             channel ->
                 connectionThreads
-                    .newThread(new MysqlConnection(channel, resources, connectionSlots))
-                    .start()),
-        () -> registry.remove(connectionGauge));
+                    .newThread(new MysqlConnection(channel, resources, connections))
+                    .start()));
   }
 
   /** Stops accepting, and lets the running statements finish. */
   @Override
   public void close() {
     listener.close();
-    // The registry would keep this gauge in place of that of a reopened port.
-    gaugeRemover.run();
   }
 
   private static ServerBootstrap createBootstrap() {
@@ -90,9 +76,12 @@ public final class MysqlServer implements AutoCloseable {
   }
 
   private static ServerResources createResources(
-      Settings settings, SessionManager sessions, Authenticator authenticator) {
+      Settings settings,
+      SessionManager sessions,
+      Authenticator authenticator,
+      Admission admission) {
     Optional<SslContext> tls = ClientTls.createContext(settings);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+
     return new ServerResources(
         sessions,
         authenticator,
@@ -100,7 +89,6 @@ public final class MysqlServer implements AutoCloseable {
         tls.isPresent() && settings.get(SecuritySettings.CLIENT_TLS_REQUIRED),
         new PasswordKeyPair(),
         new SecureRandom(),
-        new MemoryBudget("long statements", heapBytes / 8),
-        new MemoryBudget("prepared statements", heapBytes / 16));
+        admission);
   }
 }

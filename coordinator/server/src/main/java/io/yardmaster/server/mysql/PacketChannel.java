@@ -5,9 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
+import io.yardmaster.admission.AdmissionQueue;
+import io.yardmaster.admission.Permit;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.statement.support.MemoryBudget;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking packet input and output for one connection's thread. */
 final class PacketChannel implements AutoCloseable {
@@ -21,20 +24,26 @@ final class PacketChannel implements AutoCloseable {
 
   private final Channel channel;
   private final ChannelInput input;
-  private final MemoryBudget commandMemory;
+  private final AdmissionQueue commandMemory;
   private Duration writeTimeout = PAYLOAD_TIMEOUT;
   private ChannelFuture lastWrite;
   private ByteBuf output = Unpooled.buffer(INITIAL_BUFFER_BYTES);
   private int packetStart;
   private int sequenceId;
-  private long reservedBytes;
+  private String user = "";
+  private @Nullable Permit payloadPermit;
 
-  PacketChannel(Channel channel, MemoryBudget commandMemory) {
+  PacketChannel(Channel channel, AdmissionQueue commandMemory) {
     this.channel = channel;
     this.input = new ChannelInput(channel);
     this.commandMemory = commandMemory;
     this.lastWrite = channel.newSucceededFuture();
     channel.pipeline().addLast(input);
+  }
+
+  /** Names the user whose fair share the later payloads count in. */
+  void setUser(String newUser) {
+    user = newUser;
   }
 
   void setWriteTimeout(Duration timeout) {
@@ -123,9 +132,9 @@ final class PacketChannel implements AutoCloseable {
           "The packet exceeds the limit of %d bytes".formatted(maxLength));
     }
     if (length > MAX_UNRESERVED_LENGTH) {
-      long byteCount = (long) length * HEAP_BYTES_PER_COMMAND_BYTE;
-      commandMemory.reserveBytes(byteCount, PAYLOAD_TIMEOUT);
-      reservedBytes = byteCount;
+      payloadPermit =
+          commandMemory.requestPermit(user, (long) length * HEAP_BYTES_PER_COMMAND_BYTE);
+      Futures.await(payloadPermit.getGrant());
     }
   }
 
@@ -139,9 +148,9 @@ final class PacketChannel implements AutoCloseable {
   }
 
   private void releaseReservation() {
-    if (reservedBytes > 0) {
-      commandMemory.releaseBytes(reservedBytes);
-      reservedBytes = 0;
+    if (payloadPermit != null) {
+      payloadPermit.close();
+      payloadPermit = null;
     }
   }
 

@@ -4,12 +4,11 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.session.CharacterSet;
-import io.yardmaster.statement.support.MemoryBudget;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,19 +27,19 @@ final class PreparedStatement implements AutoCloseable {
   private final String sql;
   private final int parameterCount;
   private final @Nullable String database;
-  private final MemoryBudget memory;
+  private final Budget memory;
   private final Map<Integer, ByteBuf> longData = new HashMap<>();
   private int @Nullable [] parameterTypes;
   private long longDataBytes;
   private @Nullable YardmasterException longDataFailure;
 
   /** {@code database} resolves unqualified names, even after the session has left it. */
-  PreparedStatement(SqlText text, @Nullable String database, MemoryBudget memory) {
+  PreparedStatement(SqlText text, @Nullable String database, Budget memory) {
     this.sql = text.sql();
     this.parameterCount = text.parameterCount();
     this.database = database;
     this.memory = memory;
-    memory.reserveBytes(getRetainedBytes(), Duration.ZERO);
+    memory.reserve(getRetainedBytes());
   }
 
   SqlText getText() {
@@ -62,7 +61,7 @@ final class PreparedStatement implements AutoCloseable {
           parameterCount);
       SqlLimits.checkLimit(
           "the length of the parameters", longDataBytes + byteCount, Packet.MAX_COMMAND_LENGTH);
-      memory.reserveBytes(byteCount, Duration.ZERO);
+      memory.reserve(byteCount);
       longDataBytes += byteCount;
       longData.computeIfAbsent(parameterIndex, _ -> Unpooled.buffer(0)).writeBytes(data);
     } catch (YardmasterException e) {
@@ -83,7 +82,7 @@ final class PreparedStatement implements AutoCloseable {
 
   void discardLongData() {
     if (longDataBytes > 0) {
-      memory.releaseBytes(longDataBytes);
+      memory.release(longDataBytes);
     }
     longData.clear();
     longDataBytes = 0;
@@ -93,7 +92,7 @@ final class PreparedStatement implements AutoCloseable {
   @Override
   public void close() {
     discardLongData();
-    memory.releaseBytes(getRetainedBytes());
+    memory.release(getRetainedBytes());
   }
 
   private List<@Nullable Object> readValues(ByteBuf payload, CharacterSet characterSet) {

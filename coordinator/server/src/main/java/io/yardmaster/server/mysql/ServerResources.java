@@ -1,9 +1,9 @@
 package io.yardmaster.server.mysql;
 
 import io.netty.handler.ssl.SslContext;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.security.Authenticator;
-import io.yardmaster.statement.support.MemoryBudget;
 import java.security.SecureRandom;
 import java.util.Optional;
 
@@ -15,5 +15,4 @@ record ServerResources(
     boolean tlsRequired,
     PasswordKeyPair passwordKeyPair,
     SecureRandom random,
-    MemoryBudget commandMemory,
-    MemoryBudget preparedStatementMemory) {}
+    Admission admission) {}

@@ -3,8 +3,12 @@ package io.yardmaster.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.ConnectionLimiter;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -14,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -27,6 +32,7 @@ class HttpServerTest {
   private static final String CLOSE = "Connection: close\r\n\r\n";
 
   private final CompletableFuture<IOException> bodyFailure = new CompletableFuture<>();
+  @AutoClose private final ThreadEventLoop clock = new ThreadEventLoop("timers");
   private HttpServer server;
   private Socket socket;
 
@@ -41,7 +47,9 @@ class HttpServerTest {
         _ -> HttpReply.ofText(200, "healthy").toFuture());
     server =
         HttpServer.start(
-            Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"), router);
+            Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"),
+            router,
+            createLimiter(100));
     socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     socket.setSoTimeout(60_000);
   }
@@ -92,11 +100,8 @@ class HttpServerTest {
 
   @Test
   void doesNotKeepLastConnectionSlotAlive() throws IOException {
-    Settings settings =
-        Settings.DEFAULTS
-            .with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0")
-            .with(HttpSettings.MAX_HTTP_CONNECTIONS, "1");
-    try (HttpServer fullServer = HttpServer.start(settings, new HttpRouter());
+    Settings settings = Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0");
+    try (HttpServer fullServer = HttpServer.start(settings, new HttpRouter(), createLimiter(1));
         Socket client = new Socket(InetAddress.getLoopbackAddress(), fullServer.getPort())) {
       client.setSoTimeout(60_000);
       client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
@@ -175,6 +180,11 @@ class HttpServerTest {
       bodyFailure.complete(e);
       return HttpReply.ofText(400, "").toFuture();
     }
+  }
+
+  private ConnectionLimiter createLimiter(int maxCount) {
+    return new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock)
+        .createHttpConnectionLimiter(maxCount);
   }
 
   private void sendText(String text) throws IOException {

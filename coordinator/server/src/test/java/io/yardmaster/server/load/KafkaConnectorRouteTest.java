@@ -3,8 +3,11 @@ package io.yardmaster.server.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;
@@ -78,9 +81,13 @@ class KafkaConnectorRouteTest {
             headers,
             "",
             "1,Cork");
-    try (HttpServer server =
+    try (ThreadEventLoop clock = new ThreadEventLoop("timers");
+        HttpServer server =
             HttpServer.start(
-                Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"), router);
+                Settings.DEFAULTS.with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0"),
+                router,
+                new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock)
+                    .createHttpConnectionLimiter(100));
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.setSoTimeout(60_000);
       socket.getOutputStream().write(request.getBytes(UTF_8));

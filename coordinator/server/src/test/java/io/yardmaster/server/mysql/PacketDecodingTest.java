@@ -3,25 +3,34 @@ package io.yardmaster.server.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.session.CharacterSet;
-import io.yardmaster.statement.support.MemoryBudget;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Random bytes either decode or fail with an exception that has a MySQL error. */
 class PacketDecodingTest {
   private static final int SEED_COUNT = Integer.getInteger("fuzz.seeds", 20_000);
-  private static final int BUDGET_BYTES = 1 << 20;
+
+  @AutoClose private final ThreadEventLoop clock = new ThreadEventLoop("timers");
+  private final Budget memory =
+      new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 16 << 20)
+          .getMemory(MemoryShare.PREPARED_STATEMENTS);
 
   @Test
   void decodesOrRefusesAnyHandshakeResponse() {
@@ -39,7 +48,7 @@ class PacketDecodingTest {
 
   @Test
   void decodesOrRefusesAnyParametersAndReleasesTheirMemory() {
-    MemoryBudget memory = new MemoryBudget("the test", BUDGET_BYTES);
+
     SqlText text = SqlText.tokenize("SELECT ?, ?");
 
     fuzzDecoder(
@@ -52,9 +61,7 @@ class PacketDecodingTest {
           }
         });
 
-    memory.reserveBytes(BUDGET_BYTES, Duration.ZERO);
-    assertThatThrownBy(() -> memory.reserveBytes(1, Duration.ZERO))
-        .hasMessageContaining("retry later");
+    assertThat(memory.getUsedAmount()).isZero();
   }
 
   @Test
@@ -67,9 +74,7 @@ class PacketDecodingTest {
 
   @Test
   void keepsTheParameterTypesOfAnExecutionWhoseLongDataFailed() {
-    PreparedStatement statement =
-        new PreparedStatement(
-            SqlText.tokenize("SELECT ?"), null, new MemoryBudget("the test", BUDGET_BYTES));
+    PreparedStatement statement = new PreparedStatement(SqlText.tokenize("SELECT ?"), null, memory);
     String bindBigint = "010800";
     String bindDouble = "010500";
     String keepTypes = "00";

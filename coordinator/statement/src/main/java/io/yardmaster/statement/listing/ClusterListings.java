@@ -1,9 +1,7 @@
 package io.yardmaster.statement.listing;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cluster.ClusterHealth;
@@ -36,6 +34,8 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Tables;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,12 +191,13 @@ public final class ClusterListings {
         .addText("State", report -> report.placement().replica().state())
         .addText("IsBad", ReplicaReport::isBad)
         .addText("Status", ReplicaReport::getStatus)
-        .build(() -> ReplicaReport.fetchReports(partitions, context).stream());
+        .build(() -> ReplicaReport.fetchReports(partitions, context));
   }
 
   private VirtualTable listReplicaDistribution(List<Partition> partitions) {
     Multiset<Long> nodeIds = HashMultiset.create();
-    PlacedReplica.listReplicas(partitions)
+    partitions.stream()
+        .flatMap(partition -> PlacedReplica.listReplicas(List.of(partition)).stream())
         .forEach(placement -> nodeIds.add(placement.replica().nodeId()));
     return new Listing<Long>()
         .addInteger("BackendId", nodeId -> nodeId)
@@ -206,7 +207,25 @@ public final class ClusterListings {
         .build(context.getImage().nodes().keySet()::stream);
   }
 
-  /** The size is NULL if a node did not answer, since a partial sum would look like lost data. */
+  private record DataSize(long replicaCount, long byteCount, boolean isComplete) {
+    static DataSize of(ReplicaReport report) {
+      return new DataSize(
+          1, report.info().map(ReplicaInfo::getSizeBytes).orElse(0L), report.nodeAnswered());
+    }
+
+    DataSize plus(DataSize other) {
+      return new DataSize(
+          replicaCount + other.replicaCount,
+          byteCount + other.byteCount,
+          isComplete && other.isComplete);
+    }
+
+    /** Returns null if a node did not answer, since a partial sum would look like lost data. */
+    @Nullable String format() {
+      return isComplete ? Formats.formatSize(byteCount) : null;
+    }
+  }
+
   private VirtualTable listDataSizes(@Nullable QualifiedNameContext name) {
     List<Table> tables =
         name != null
@@ -223,23 +242,19 @@ public final class ClusterListings {
         tables.stream()
             .flatMap(table -> Tables.getPartitions(context.getImage(), table, List.of()).stream())
             .toList();
-    ListMultimap<Long, ReplicaReport> reports =
-        Multimaps.index(
-            ReplicaReport.fetchReports(partitions, context),
-            report -> report.placement().partition().tableId());
+    Map<Long, DataSize> sizes =
+        ReplicaReport.fetchReports(partitions, context)
+            .collect(
+                Collectors.toMap(
+                    report -> report.placement().partition().tableId(),
+                    DataSize::of,
+                    DataSize::plus));
+    Function<Table, DataSize> sizeOf =
+        table -> sizes.getOrDefault(table.id(), new DataSize(0, 0, true));
     return new Listing<Table>()
         .addText("TableName", Table::name)
-        .addText(
-            "Size",
-            table ->
-                reports.get(table.id()).stream().allMatch(ReplicaReport::nodeAnswered)
-                    ? Formats.formatSize(
-                        reports.get(table.id()).stream()
-                            .flatMap(report -> report.info().stream())
-                            .mapToLong(ReplicaInfo::getSizeBytes)
-                            .sum())
-                    : null)
-        .addInteger("ReplicaCount", table -> reports.get(table.id()).size())
+        .addText("Size", table -> sizeOf.apply(table).format())
+        .addInteger("ReplicaCount", table -> sizeOf.apply(table).replicaCount())
         .addInteger("LoadedRowCount", table -> Tables.countLoadedRows(context.getImage(), table))
         .build(tables::stream);
   }

@@ -206,7 +206,9 @@ final class InformationSchema {
         .addText("INDEX_TYPE", _ -> "BTREE")
         .addText("COMMENT", _ -> "")
         .addText("INDEX_COMMENT", _ -> "")
-        .buildFiltered(filter -> catalog.listAllRelations(filter).flatMap(catalog::listPrimaryKey));
+        .buildFiltered(
+            filter ->
+                Listing.flatMapLazily(catalog.listAllRelations(filter), catalog::listPrimaryKey));
   }
 
   private static VirtualTable listViews(VisibleCatalog catalog) {

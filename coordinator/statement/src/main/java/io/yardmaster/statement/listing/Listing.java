@@ -1,6 +1,9 @@
 package io.yardmaster.statement.listing;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -39,6 +42,13 @@ public final class Listing<T> {
     return listing.build(items::stream);
   }
 
+  /** Like {@link Stream#flatMap}, whose iterator would buffer the expansions of nested streams. */
+  static <T, R> Stream<R> flatMapLazily(Stream<T> items, Function<T, Stream<R>> expansion) {
+    return Streams.stream(
+        Iterators.concat(
+            Iterators.transform(items.iterator(), item -> expansion.apply(item).iterator())));
+  }
+
   /** Adds a column with the {@code toString} of each value. */
   @CanIgnoreReturnValue
   public Listing<T> addText(String name, Cell<T> cell) {
@@ -68,7 +78,8 @@ public final class Listing<T> {
   /** Like {@link #build}, for a table that saves work by leaving out what the query excludes. */
   VirtualTable buildFiltered(Function<RowFilter, Stream<T>> items) {
     return new VirtualTable(
-        List.copyOf(columns), filter -> items.apply(filter).map(this::createRow).toList());
+        List.copyOf(columns),
+        filter -> () -> Iterators.transform(items.apply(filter).iterator(), this::createRow));
   }
 
   @CanIgnoreReturnValue
@@ -78,9 +89,8 @@ public final class Listing<T> {
     return this;
   }
 
+  /** Returns a view, so that only the columns that a query reads are computed. */
   private List<@Nullable Object> createRow(T item) {
-    List<@Nullable Object> row = new ArrayList<>(cells.size());
-    cells.forEach(cell -> row.add(cell.getValue(item)));
-    return row;
+    return Lists.<Cell<T>, @Nullable Object>transform(cells, cell -> cell.getValue(item));
   }
 }

@@ -2,6 +2,7 @@ package io.yardmaster.statement.listing;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.UnfinishedWrite;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +37,29 @@ record ReplicaReport(
     Optional<ReplicaInfo> info) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** Asks all the nodes concurrently, with one call each. */
-  static List<ReplicaReport> fetchReports(List<Partition> partitions, StatementContext context) {
+  private static final int MAX_TABLETS_PER_ROUND = 4_096;
+
+  /** Fetches the reports as the stream is read. A node that fails to answer is not called again. */
+  static Stream<ReplicaReport> fetchReports(List<Partition> partitions, StatementContext context) {
+    int maxBucketCount =
+        partitions.stream()
+            .mapToInt(partition -> partition.layout().getBucketCount())
+            .max()
+            .orElse(1);
+    Set<Long> failedNodeIds = new HashSet<>();
+    return Listing.flatMapLazily(
+        Lists.partition(partitions, Math.ceilDiv(MAX_TABLETS_PER_ROUND, maxBucketCount)).stream(),
+        round -> fetchRound(round, failedNodeIds, context).stream());
+  }
+
+  /** Asks the nodes concurrently, with one call each. */
+  private static List<ReplicaReport> fetchRound(
+      List<Partition> partitions, Set<Long> failedNodeIds, StatementContext context) {
     MetadataImage image = context.getImage();
     List<PlacedReplica> placements = PlacedReplica.listReplicas(partitions);
     Map<Long, CompletableFuture<Reply>> calls = new HashMap<>();
-    PlacedReplica.groupByNode(placements)
+    Maps.filterKeys(
+            PlacedReplica.groupByNode(placements), nodeId -> !failedNodeIds.contains(nodeId))
         .forEach(
             (nodeId, replicas) -> {
               Request request =
@@ -59,17 +78,18 @@ record ReplicaReport(
                       .exceptionally(_ -> Reply.getDefaultInstance()));
             });
 
-    Set<Long> answeredNodeIds = new HashSet<>();
     Map<Long, ReplicaInfo> infoByReplicaId = new HashMap<>();
     calls.forEach(
         (nodeId, call) -> {
           Reply reply = context.awaitResult(call);
           if (reply.hasGetReplicas()) {
-            answeredNodeIds.add(nodeId);
+
             reply
                 .getGetReplicas()
                 .getReplicasList()
                 .forEach(info -> infoByReplicaId.put(info.getReplicaId(), info));
+          } else {
+            failedNodeIds.add(nodeId);
           }
         });
     ListMultimap<Long, UnfinishedWrite> writes = UnfinishedWrite.indexByPartition(image);
@@ -79,7 +99,7 @@ record ReplicaReport(
                 new ReplicaReport(
                     placement,
                     writes.get(placement.partition().id()),
-                    answeredNodeIds.contains(placement.replica().nodeId()),
+                    !failedNodeIds.contains(placement.replica().nodeId()),
                     Optional.ofNullable(infoByReplicaId.get(placement.replica().id()))))
         .toList();
   }

@@ -140,9 +140,9 @@ public final class VisibleCatalog {
 
   /** Applies {@code filter} to the columns that name a relation in {@code information_schema}. */
   Stream<Relation> listAllRelations(RowFilter filter) {
-    return listDatabases()
-        .filter(database -> filter.mayMatch("TABLE_SCHEMA", database))
-        .flatMap(this::listRelationNames)
+    return Listing.flatMapLazily(
+            listDatabases().filter(database -> filter.mayMatch("TABLE_SCHEMA", database)),
+            this::listRelationNames)
         .filter(name -> filter.mayMatch("TABLE_NAME", name.table()))
         .map(this::createRelation);
   }
@@ -209,15 +209,18 @@ public final class VisibleCatalog {
 
   /** A view whose tables were dropped or changed has no columns, and must not fail the listing. */
   Stream<RelationColumn> listAllColumns(RowFilter filter) {
-    return listAllRelations(filter)
-        .flatMap(
-            relation -> {
-              try {
-                return listColumns(relation);
-              } catch (YardmasterException e) {
-                return Stream.empty();
-              }
-            });
+    return Listing.flatMapLazily(
+        listAllRelations(filter),
+        relation -> {
+          try {
+            return listColumns(relation);
+          } catch (YardmasterException e) {
+            return switch (e.getCode()) {
+              case OVERLOADED, TIMEOUT, CANCELLED -> throw e;
+              default -> Stream.empty();
+            };
+          }
+        });
   }
 
   @Nullable Long countLoadedRows(Relation relation) {

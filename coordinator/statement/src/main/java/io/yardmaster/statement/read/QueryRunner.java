@@ -2,7 +2,6 @@ package io.yardmaster.statement.read;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -14,6 +13,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.operator.RowBatchIterator;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.SyntaxTreeBuilder;
@@ -63,7 +63,7 @@ public final class QueryRunner {
   }
 
   public QueryPlan planQuery(StatementContext context, Query query) {
-    return planner.planQuery(query, context.getParameters(), createPlanningContext(context, null));
+    return planWithRelation(context, query, null);
   }
 
   /** Plans a query that is part of the statement. */
@@ -78,8 +78,7 @@ public final class QueryRunner {
       StatementContext context, CatalogRelation relation, String clauses) {
     SqlText text =
         SqlText.tokenize("SELECT * FROM " + SessionPlanningContext.ANONYMOUS_NAME + " " + clauses);
-    return planner.planQuery(
-        parser.parseQuery(text), context.getParameters(), createPlanningContext(context, relation));
+    return planWithRelation(context, parser.parseQuery(text), relation);
   }
 
   public Expr.Constant evaluateConstant(StatementContext context, SqlExpression expression) {
@@ -134,14 +133,21 @@ public final class QueryRunner {
 
   /** Sends all rows of {@code table} without planning. */
   public static StatementResult sendTable(VirtualTable table, ResultSink sink) {
-    BatchBuilder rows = new BatchBuilder(table.columns().stream().map(NamedColumn::type).toList());
-    table.source().listRows(RowFilter.ALL_ROWS).forEach(row -> rows.appendValues(row.toArray()));
+    RowBatchIterator batches =
+        new RowBatchIterator(
+            table.columns().stream().map(NamedColumn::type).toList(),
+            table.source().listRows(RowFilter.ALL_ROWS).iterator());
+    var _ = batches.hasNext(); // First, so that most failures precede the column header.
     sink.acceptColumns(
         table.columns().stream()
             .map(column -> new ResultColumn(column.name(), column.type()))
             .toList());
-    sink.acceptRows(rows.build());
-    return new StatementResult(rows.getRowCount(), "");
+    long rowCount = 0;
+    while (batches.hasNext()) {
+      rowCount += batches.peek().getRowCount();
+      sink.acceptRows(batches.next());
+    }
+    return new StatementResult(rowCount, "");
   }
 
   VirtualTable explainQuery(ExplainStatementContext statement, StatementContext context) {
@@ -165,6 +171,14 @@ public final class QueryRunner {
       }
       return result.describeExecution();
     }
+  }
+
+  private QueryPlan planWithRelation(
+      StatementContext context, Query query, @Nullable CatalogRelation anonymousRelation) {
+    PlanningContext planning = createPlanningContext(context, anonymousRelation);
+    return context
+        .getTreeMemory()
+        .runScoped(() -> planner.planQuery(query, context.getParameters(), planning));
   }
 
   private PlanningContext createPlanningContext(

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.read;
 
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.PlanningContext;
@@ -9,7 +10,6 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.TableName;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,12 +65,11 @@ record SessionPlanningContext(
     if (anonymousRelation != null && tableName.equals(ANONYMOUS_NAME)) {
       return anonymousRelation;
     }
-    CatalogRelation relation = catalog.getReadableRelation(tableName, insideView);
-    // An anonymous view is planned only for its columns. Computing rows for it would recurse
-    // without end if it reads information_schema.columns.
-    return anonymousRelation instanceof CatalogRelation.View
-            && relation instanceof CatalogRelation.VirtualTable table
-        ? new CatalogRelation.VirtualTable(table.columns(), _ -> List.of())
-        : relation;
+    return catalog.getReadableRelation(tableName, insideView);
+  }
+
+  @Override
+  public void reserveViewMemory(int tokenCount) {
+    statement.getTreeMemory().reserveTokens(ResourceGroup.PARSE_TREES, tokenCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.session;
 
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
@@ -75,8 +76,9 @@ public final class Session {
   }
 
   /** Starts a statement, which lasts until the context is closed. */
-  public StatementContext beginStatement(StatementRequest request, ClusterContext cluster) {
-    StatementContext statement = new StatementContext(this, request, cluster);
+  public StatementContext beginStatement(
+      StatementRequest request, ClusterContext cluster, Admission admission) {
+    StatementContext statement = new StatementContext(this, request, cluster, admission);
     lastActivityNanos = System.nanoTime();
     runningStatement = statement;
     if (closed) {

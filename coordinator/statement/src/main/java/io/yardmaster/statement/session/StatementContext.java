@@ -1,15 +1,14 @@
 package io.yardmaster.statement.session;
 
 import static io.yardmaster.sql.Syntax.decodeName;
-import static io.yardmaster.statement.support.Errors.createError;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
@@ -26,8 +25,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +38,30 @@ public final class StatementContext implements AutoCloseable {
   private final Instant startTime = Instant.now();
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+  private final RequestControl control;
+  private final TreeMemory treeMemory;
   private SessionVariables variables;
   private @Nullable MetadataImage image;
+  private boolean read;
   private boolean write;
 
-  StatementContext(Session session, StatementRequest request, ClusterContext cluster) {
+  StatementContext(
+      Session session, StatementRequest request, ClusterContext cluster, Admission admission) {
     this.session = session;
     this.request = request;
     this.cluster = cluster;
     this.variables = session.getVariables();
+    this.read = request.text().isQuery();
+    this.control = new RequestControl(admission, session.getIdentity().user(), getTimeout());
+    this.treeMemory = new TreeMemory(admission, control);
+  }
+
+  public RequestControl getControl() {
+    return control;
+  }
+
+  public TreeMemory getTreeMemory() {
+    return treeMemory;
   }
 
   public ClusterContext getCluster() {
@@ -107,19 +119,18 @@ public final class StatementContext implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  /** Returns the time until the statement's deadline, or throws {@code TIMEOUT}. */
+  /**
+   * Returns the time until the statement's deadline, or throws {@code TIMEOUT} or {@code
+   * CANCELLED}.
+   */
   public Duration getRemainingTime() {
-    Duration remaining = getTimeout().minus(getElapsedTime());
-    if (!remaining.isPositive()) {
-      throw createTimeoutError();
-    }
-    return remaining;
+    return control.getRemainingTime();
   }
 
   /** Returns the statement's snapshot. The first call takes the read barrier (S8). */
   public MetadataImage getImage() {
     if (image == null) {
-      image = awaitReadBarrier();
+      image = awaitResult(cluster.metadata().awaitReadBarrier());
     }
     return image;
   }
@@ -166,6 +177,12 @@ public final class StatementContext implements AutoCloseable {
     return write;
   }
 
+  /** Declares that the statement only reads, and so has the timeout of a query. */
+  public void beginRead() {
+    read = true;
+    control.setTimeout(getTimeout());
+  }
+
   /** Declares that the statement changes data or metadata, and throws if the session may not. */
   public void beginWrite() {
     write = true;
@@ -197,13 +214,7 @@ public final class StatementContext implements AutoCloseable {
    * Waits for {@code future}, the deadline or a cancellation. It leaves {@code future} unchanged.
    */
   public <T> T awaitResult(CompletableFuture<T> future) {
-    try {
-      return Uninterruptibles.getUninterruptibly(createCancellableCopy(future), getRemainingTime());
-    } catch (ExecutionException e) {
-      throw YardmasterException.from(e);
-    } catch (TimeoutException e) {
-      throw createTimeoutError();
-    }
+    return control.awaitResult(future);
   }
 
   /** {@code action} must not block. It runs at once if the statement is already cancelled. */
@@ -222,42 +233,21 @@ public final class StatementContext implements AutoCloseable {
 
   void setVariables(SessionVariables newVariables) {
     variables = newVariables;
+    control.setTimeout(getTimeout());
   }
 
   void cancelStatement() {
+    control.cancel();
     cancellation.complete(true);
   }
 
-  /** A timed wait wakes the JDK's timer thread twice, and the barrier has a timeout of its own. */
-  private MetadataImage awaitReadBarrier() {
-    CompletableFuture<MetadataImage> barrier = cluster.metadata().awaitReadBarrier();
-    Duration barrierTimeout = cluster.settings().get(ConsensusSettings.READ_BARRIER_TIMEOUT);
-    return getRemainingTime().compareTo(barrierTimeout) > 0
-        ? Futures.await(createCancellableCopy(barrier))
-        : awaitResult(barrier);
-  }
-
-  private <T> CompletableFuture<T> createCancellableCopy(CompletableFuture<T> future) {
-    CompletableFuture<T> copy = future.copy();
-    runOnCancellation(
-        () ->
-            copy.completeExceptionally(
-                new YardmasterException(ErrorCode.CANCELLED, "Query execution was interrupted")));
-    return copy;
-  }
-
   private Duration getTimeout() {
-    if (write) {
+    if (!read) {
       return variables.getSeconds(SystemVariables.INSERT_TIMEOUT);
     }
     long millis = variables.getInteger(SystemVariables.MAX_EXECUTION_TIME);
     return millis > 0
         ? Duration.ofMillis(millis)
         : variables.getSeconds(SystemVariables.QUERY_TIMEOUT);
-  }
-
-  private YardmasterException createTimeoutError() {
-    return createError(
-        ErrorCode.TIMEOUT, "The statement exceeded its timeout of %d ms", getTimeout().toMillis());
   }
 }

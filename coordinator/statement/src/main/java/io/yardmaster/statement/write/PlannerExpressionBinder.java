@@ -3,12 +3,14 @@ package io.yardmaster.statement.write;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.ingest.stream.ExpressionBinder;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
@@ -33,6 +35,11 @@ public final class PlannerExpressionBinder implements ExpressionBinder {
   public PlannerExpressionBinder(SqlTextParser parser, QueryPlanner planner) {
     this.parser = parser;
     this.planner = planner;
+  }
+
+  @Override
+  public ExpressionCompiler getCompiler() {
+    return InterruptibleFunctions.COMPILER;
   }
 
   @Override

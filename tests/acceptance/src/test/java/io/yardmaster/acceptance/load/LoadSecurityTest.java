@@ -3,9 +3,12 @@ package io.yardmaster.acceptance.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.server.http.HttpServer;
@@ -110,7 +113,13 @@ class LoadSecurityTest {
     router.addRoute(
         "GET", "/", call -> HttpReply.ofText(200, "encrypted=" + call.encrypted()).toFuture());
 
-    try (HttpServer server = HttpServer.start(settings, router)) {
+    try (ThreadEventLoop clock = new ThreadEventLoop("timers");
+        HttpServer server =
+            HttpServer.start(
+                settings,
+                router,
+                new Admission(settings, new SimpleMeterRegistry(), clock)
+                    .createHttpConnectionLimiter(100))) {
       assertThat(
               new Curl("https://127.0.0.1:" + server.getPort(), "")
                   .fetchText("/", "--cacert", certificate))
