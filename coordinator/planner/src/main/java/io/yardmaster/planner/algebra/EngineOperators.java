@@ -2,6 +2,7 @@ package io.yardmaster.planner.algebra;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.WindowCall;
 import io.yardmaster.protocol.DataType;
@@ -42,6 +43,7 @@ public final class EngineOperators {
             "subtract",
             "multiply",
             "divide",
+            Quotients.FUNCTION,
             "like",
             "regexp_like",
             "lower",

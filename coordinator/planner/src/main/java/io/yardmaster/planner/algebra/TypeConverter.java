@@ -42,6 +42,9 @@ public final class TypeConverter {
   }
 
   private static RelDataType createSqlType(DataType type) {
+    if (type.equals(SqlTypes.JSON)) {
+      return TYPE_FACTORY.createSqlType(SqlTypeName.CHAR);
+    }
     SqlTypeName name =
         SqlTypes.isTime(type) ? SqlTypeName.TIME : requireNonNull(TYPE_NAMES.get(type.getKind()));
     if (SqlTypes.hasFractionDigits(type)) {
@@ -54,6 +57,7 @@ public final class TypeConverter {
 
   static DataType toEngine(RelDataType type) {
     return switch (type.getSqlTypeName()) {
+      case CHAR -> SqlTypes.JSON;
       case TIME -> SqlTypes.withFractionDigits(SqlTypes.TIME, type.getPrecision());
       case TIMESTAMP -> SqlTypes.withFractionDigits(Types.DATETIME, type.getPrecision());
       case DECIMAL -> Types.createDecimal(type.getPrecision(), type.getScale());

@@ -5,8 +5,10 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.OuterColumns;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.WindowExpression;
 import io.yardmaster.planner.subquery.Decorrelator;
 import io.yardmaster.sql.Syntax;
@@ -133,7 +135,10 @@ final class QueryBlock {
     groupKeyColumns.clear();
     for (int index = 0; index < keys.size(); index++) {
       if (Expressions.hasColumns(keys.get(index))) {
-        groupKeyColumns.put(markUngrouped(keys.get(index)), columns.get(index));
+        Expr key = markUngrouped(keys.get(index));
+        Expr unrounded = Quotients.getUnrounded(key); // How arithmetic refers to a quotient.
+        groupKeyColumns.put(unrounded, Coercions.coerce(columns.get(index), unrounded.type()));
+        groupKeyColumns.put(key, columns.get(index));
       }
     }
   }

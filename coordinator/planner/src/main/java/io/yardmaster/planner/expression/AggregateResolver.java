@@ -112,7 +112,16 @@ public final class AggregateResolver {
 
   private Expr resolveSum() {
     Expr value = NumericText.convertOperands(List.of(getOnlyArgument()), functions).getFirst();
-    return addAggregate(Kind.SUM, convertToNumber(value));
+    return addSum(convertToNumber(value));
+  }
+
+  private Expr addSum(Expr value) {
+    if (call.distinct() || !Quotients.hasGuardDigits(value)) {
+      return addAggregate(Kind.SUM, value);
+    }
+    DataType type = Types.createDecimal(Types.MAX_DECIMAL_PRECISION, value.type().getScale());
+    Expr term = Coercions.coerce(Quotients.getUnrounded(value), Quotients.widenType(type));
+    return Quotients.declareType(addAggregate(Kind.SUM, term), type);
   }
 
   /** The sum of BIGINTs, such as timestamps, can overflow although their average cannot. */
@@ -123,7 +132,7 @@ public final class AggregateResolver {
         isBigint
             ? addAggregate(Kind.SUM, value.castTo(Coercions.toDecimal(Types.BIGINT)))
                 .castTo(Types.DOUBLE)
-            : addAggregate(Kind.SUM, value);
+            : addSum(value);
     return functions.resolveCall("/", sum, addAggregate(Kind.COUNT, value));
   }
 

@@ -19,9 +19,11 @@ final class ComparisonResolver {
       Set.of("equal", "not_equal", "null_safe_equal", "in");
 
   private final FunctionResolver functions;
+  private final JsonFunctionResolver jsonFunctions;
 
-  ComparisonResolver(FunctionResolver functions) {
+  ComparisonResolver(FunctionResolver functions, JsonFunctionResolver jsonFunctions) {
     this.functions = functions;
+    this.jsonFunctions = jsonFunctions;
   }
 
   /** Splits the list so that each element is compared with the operand as "=" compares it. */
@@ -43,7 +45,8 @@ final class ComparisonResolver {
   }
 
   /** {@code function} is the engine's name of a comparison, or "in". */
-  Expr resolveComparison(String function, List<Expr> operands) {
+  Expr resolveComparison(String function, List<Expr> arguments) {
+    List<Expr> operands = jsonFunctions.convertForComparison(arguments);
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
       return compareInCommonType(function, operands);

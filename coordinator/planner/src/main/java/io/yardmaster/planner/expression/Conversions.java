@@ -21,6 +21,17 @@ public final class Conversions {
     if (source.equals(Coercions.UNKNOWN)) {
       return new Expr.Constant(target, null);
     }
+    if (target.equals(SqlTypes.JSON) && !source.equals(target)) {
+      return callDefinition(
+          "json_extract",
+          Types.isTemporal(source) ? callDefinition("json_quote", value) : value,
+          createConstant("$"));
+    }
+    if (source.equals(SqlTypes.JSON) && !Types.isString(target)) {
+      return convertValue(
+          callDefinition(Coercions.isNumeric(target) ? "json to number" : "json_unquote", value),
+          target);
+    }
     if (source.getKindValue() == target.getKindValue()) {
       return value.castTo(target);
     }

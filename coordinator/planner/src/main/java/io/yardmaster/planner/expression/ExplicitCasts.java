@@ -24,7 +24,8 @@ public final class ExplicitCasts {
       throw Syntax.createUnsupportedError("CAST to type %s with a size".formatted(cast.typeName()));
     }
     DataType type = resolveType(cast.typeName(), arguments);
-    Expr result = convertValue(operand, type);
+    Expr result =
+        convertValue(Coercions.isNumeric(type) ? Quotients.getUnrounded(operand) : operand, type);
     if (cast.typeName().equals("unsigned")) {
       return functions.resolveCall("check unsigned", result, operand);
     }
@@ -59,7 +60,8 @@ public final class ExplicitCasts {
                   arguments.getFirst(), arguments.size() < 2 ? 0 : arguments.getLast());
       case "date", "datev2" -> Types.DATE;
       case "datetime", "datetimev2", "timestamp" -> Types.DATETIME;
-      case "char", "nchar", "varchar", "string", "text", "binary", "json" -> Types.STRING;
+      case "char", "nchar", "varchar", "string", "text", "binary" -> Types.STRING;
+      case "json" -> SqlTypes.JSON;
       default -> throw Syntax.createUnsupportedError("CAST to type " + name);
     };
   }

@@ -22,7 +22,8 @@ public final class FunctionResolver {
 
   private final Slots slots;
   private final TemporalFunctionResolver temporalFunctions;
-  private final ComparisonResolver comparisons = new ComparisonResolver(this);
+  private final JsonFunctionResolver jsonFunctions = new JsonFunctionResolver(this);
+  private final ComparisonResolver comparisons = new ComparisonResolver(this, jsonFunctions);
 
   public FunctionResolver(Slots slots) {
     this.slots = slots;
@@ -66,6 +67,8 @@ public final class FunctionResolver {
       case "round" -> resolveRound(convertRoundingOperand(name, arguments));
       case "round half to even" -> resolveWithDigits("round", arguments);
       case "truncate" -> resolveWithDigits(name, convertRoundingOperand(name, arguments));
+      case "json_extract", "json_keys" -> JsonFunctionResolver.resolveExtraction(name, arguments);
+      case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
       case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));

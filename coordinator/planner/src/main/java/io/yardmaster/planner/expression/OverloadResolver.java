@@ -23,7 +23,11 @@ final class OverloadResolver {
 
   private OverloadResolver() {}
 
-  static Expr.Call resolveCall(String name, List<Expr> arguments) {
+  static Expr resolveCall(String name, List<Expr> arguments) {
+    return Quotients.addGuardDigits(resolveEngineCall(name, arguments));
+  }
+
+  static Expr.Call resolveEngineCall(String name, List<Expr> arguments) {
     List<Signature> signatures = BuiltInFunctions.REGISTRY.getSignatures(name);
     Signature signature =
         signatures.stream()
@@ -84,7 +88,7 @@ final class OverloadResolver {
                 Types.isFloatingPoint(type)
                     ? Conversions.convertOrFail(argument, Coercions.toDecimal(type))
                     : convertValue(argument, Coercions.toDecimal(type));
-            case DOUBLE -> convertValue(argument, Types.DOUBLE);
+            case DOUBLE -> convertValue(Quotients.getUnrounded(argument), Types.DOUBLE);
             case STRING -> convertValue(argument, Types.STRING);
             case TEMPORAL -> Coercions.coerceToTemporal(argument);
           });

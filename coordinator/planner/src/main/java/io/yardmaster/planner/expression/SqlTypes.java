@@ -2,13 +2,14 @@ package io.yardmaster.planner.expression;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
 
 /**
- * The SQL types that the engine lacks: TIME, and a DATETIME with a declared number of fraction
- * digits. They decide how values are converted while a query is bound, and are then erased: a TIME
- * to a BIGINT of microseconds, and any DATETIME to the engine's.
+ * The SQL types that the engine lacks: TIME, JSON, and a DATETIME with a declared number of
+ * fraction digits. They decide how values are converted while a query is bound, and are then
+ * erased: a TIME to a BIGINT of microseconds, JSON to a STRING, and any DATETIME to the engine's.
  */
 public final class SqlTypes {
   /** Doris's meaning of DECIMAL without a precision. */
@@ -25,7 +26,17 @@ public final class SqlTypes {
    */
   public static final DataType TIME = DataType.newBuilder().setKindValue(100).build();
 
+  /** A string that is a valid JSON document. */
+  public static final DataType JSON = Types.STRING.toBuilder().setPrecision(1).build();
+
   private SqlTypes() {}
+
+  /** Returns the SQL type of a stored column. */
+  public static DataType getColumnType(ColumnDefinition column) {
+    return column.getDeclaredType().startsWith("json")
+        ? JSON
+        : withFractionDigits(column.getColumn().getType(), column.getDatetimePrecision());
+  }
 
   public static boolean isTime(DataType type) {
     return type.getKindValue() == TIME.getKindValue();
@@ -68,7 +79,11 @@ public final class SqlTypes {
     if (isTime(type)) {
       return Types.BIGINT;
     }
-    return type.getKind() == TypeKind.DATETIME ? Types.DATETIME : type;
+    return switch (type.getKind()) {
+      case DATETIME -> Types.DATETIME;
+      case STRING -> Types.STRING;
+      default -> type;
+    };
   }
 
   /** Returns {@code expression} with engine types only. A cast within one of them disappears. */
@@ -77,9 +92,11 @@ public final class SqlTypes {
     return switch (expression) {
       case Expr.ColumnReference column -> new Expr.ColumnReference(column.index(), type);
       case Expr.Constant constant ->
-          hasFractionDigits(constant.type()) ? new Expr.Constant(type, constant.value()) : constant;
+          type.equals(constant.type()) ? constant : new Expr.Constant(type, constant.value());
       case Expr.Call cast when cast.function().equals("cast") ->
           eraseTypes(cast.arguments().getFirst()).castTo(type);
+      case Expr.Call call when Quotients.hasGuardDigits(call) ->
+          Quotients.roundToType(eraseTypes(Quotients.getUnrounded(call)), type);
       case Expr.Call call ->
           new Expr.Call(
               call.function(), type, call.arguments().stream().map(SqlTypes::eraseTypes).toList());

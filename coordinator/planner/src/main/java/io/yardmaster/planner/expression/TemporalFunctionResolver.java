@@ -79,12 +79,27 @@ final class TemporalFunctionResolver {
           resolveAddition(name, checkArgumentCount(name, arguments, 3, 3));
       case "timestampdiff" -> resolveWithUnit(name, checkArgumentCount(name, arguments, 3, 3), 0);
       case "date_trunc" -> resolveTruncation(checkArgumentCount(name, arguments, 2, 2));
-      case "convert_tz" -> inheritFractionDigits(OverloadResolver.resolveCall(name, arguments), 0);
-      case "unix_timestamp" -> resolveUnixTime(checkArgumentCount(name, arguments, 2, 2));
-      case "from_unixtime in zone" ->
-          declareFractionDigits(
-              OverloadResolver.resolveCall("from_unixtime", arguments),
-              getFractionDigits(arguments.getFirst()));
+      case "convert_tz" -> {
+        Expr moment =
+            Coercions.coerceToTemporal(checkArgumentCount(name, arguments, 3, 3).getFirst());
+        yield functions.resolveCall(
+            "convert between zones",
+            moment,
+            resolveZone(arguments.get(1)),
+            resolveZone(arguments.getLast()));
+      }
+      case "convert_tz or fail" ->
+          inheritFractionDigits(OverloadResolver.resolveEngineCall("convert_tz", arguments), 0);
+      case "add microseconds or fail" ->
+          resolveWithUnit(
+              "date_add",
+              Expressions.concatLists(
+                  checkArgumentCount(name, arguments, 2, 2),
+                  List.of(createConstant("microsecond"))),
+              2);
+      case "unix_timestamp" -> resolveUnixTime(checkArgumentCount(name, arguments, 1, 2));
+      case "unix seconds" -> OverloadResolver.resolveCall("unix_timestamp", arguments);
+      case "from_unixtime" -> resolveFromUnixTime(getOnlyArgument(name, arguments));
       case "date_format" ->
           OverloadResolver.resolveCall(
               name,
@@ -140,7 +155,8 @@ final class TemporalFunctionResolver {
       List<Expr> converted =
           List.of(
               arguments.getFirst(), convertToMicroseconds(amount), createConstant("microsecond"));
-      return inheritFractionDigits(resolveWithUnit(name, converted, 2), getFractionDigits(amount));
+      return inheritFractionDigits(
+          guardRange(resolveWithUnit(name, converted, 2)), getFractionDigits(amount));
     }
     int unitDigitCount =
         switch (unit) {
@@ -148,7 +164,29 @@ final class TemporalFunctionResolver {
           case "millisecond" -> MILLISECOND_DIGITS;
           default -> 0;
         };
-    return inheritFractionDigits(resolveWithUnit(name, arguments, 2), unitDigitCount);
+    return inheritFractionDigits(guardRange(resolveWithUnit(name, arguments, 2)), unitDigitCount);
+  }
+
+  /** Makes a date_add or date_sub give NULL, and no error, outside the years 0000 to 9999. */
+  private Expr.Call guardRange(Expr.Call shift) {
+    List<Expr> arguments = new ArrayList<>(shift.arguments());
+    arguments.set(
+        1, functions.resolveCall("valid amount for " + shift.function(), shift.arguments()));
+    return new Expr.Call(shift.function(), shift.type(), arguments);
+  }
+
+  private Expr resolveFromUnixTime(Expr value) {
+    Expr seconds =
+        Coercions.isExact(value.type()) ? value : convertValue(value, Coercions.WIDE_DECIMAL);
+    Expr zone = functions.resolveCall("session_time_zone");
+    Expr validSeconds = functions.resolveCall("if in range", seconds, zone, seconds);
+    return declareFractionDigits(
+        OverloadResolver.resolveCall("from_unixtime", List.of(validSeconds, zone)),
+        getFractionDigits(value));
+  }
+
+  private Expr resolveZone(Expr name) {
+    return ZoneArguments.resolveZone(name, slots, functions);
   }
 
   /** Gives {@code call} the digits of its first argument, but at least {@code minDigitCount}. */
@@ -178,14 +216,17 @@ final class TemporalFunctionResolver {
     }
     List<Expr> resolved = new ArrayList<>(arguments);
     resolved.set(unitIndex, createConstant(unit));
-    return OverloadResolver.resolveCall(name, resolved);
+    return OverloadResolver.resolveEngineCall(name, resolved);
   }
 
   /** The result is a DECIMAL if the time may have a fraction. */
   private Expr resolveUnixTime(List<Expr> arguments) {
     Expr moment = Coercions.coerceToTemporal(arguments.getFirst());
-    Expr seconds =
-        OverloadResolver.resolveCall("unix_timestamp", List.of(moment, arguments.getLast()));
+    Expr zone =
+        arguments.size() == 1
+            ? functions.resolveCall("session_time_zone")
+            : resolveZone(arguments.getLast());
+    Expr seconds = OverloadResolver.resolveCall("unix_timestamp", List.of(moment, zone));
     int digitCount = Math.min(getFractionDigits(moment), MAX_FRACTION_DIGITS);
     if (digitCount == 0) {
       return seconds;

@@ -1,0 +1,84 @@
+package io.yardmaster.planner.expression;
+
+import static io.yardmaster.planner.expression.Expressions.createConstant;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.protocol.DataType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The guard digits of decimal quotients. As in MySQL, a quotient's type has only four more fraction
+ * digits than its dividend, but the arithmetic around it uses a more precise value. Such a result
+ * is a placeholder of its declared type around that value.
+ */
+public final class Quotients {
+  /** {@link SqlTypes#eraseTypes} replaces it. */
+  public static final String FUNCTION = "$round_quotient";
+
+  private static final Set<String> ROUNDING_FUNCTIONS =
+      Set.of("round", "truncate", "ceil", "floor");
+
+  /** These round their exact result to any declared type. */
+  private static final Set<String> OPERATORS =
+      Set.of("add", "subtract", "multiply", "divide", "modulo");
+
+  private Quotients() {}
+
+  /** Returns {@code value} with its guard digits, if it has any. */
+  public static Expr getUnrounded(Expr value) {
+    return hasGuardDigits(value) ? ((Expr.Call) value).arguments().getFirst() : value;
+  }
+
+  static boolean hasGuardDigits(Expr value) {
+    return Expressions.isCallTo(value, FUNCTION);
+  }
+
+  static Expr declareType(Expr unrounded, DataType type) {
+    return new Expr.Call(FUNCTION, type, List.of(unrounded));
+  }
+
+  /** Returns the engine expression that rounds {@code unrounded} to {@code type}. */
+  static Expr roundToType(Expr unrounded, DataType type) {
+    return unrounded instanceof Expr.Call call && OPERATORS.contains(call.function())
+        ? new Expr.Call(call.function(), type, call.arguments())
+        : new Expr.Call("add", type, List.of(unrounded, createConstant(BigDecimal.ZERO)));
+  }
+
+  /** Returns an equivalent of the engine's {@code call} that passes guard digits on. */
+  static Expr addGuardDigits(Expr.Call call) {
+    String function = call.function();
+    DataType type = call.type();
+    boolean isQuotient = function.equals("divide") && Types.isDecimal(type);
+    if (!isQuotient && call.arguments().stream().noneMatch(Quotients::hasGuardDigits)) {
+      return call;
+    }
+    Expr.Call unrounded = Expressions.mapArguments(call, Quotients::getUnrounded);
+    if (!Types.isDecimal(type)) {
+      // Others, such as comparisons, see the value that the client would.
+      return Set.of("sign", "int_divide", "format").contains(function) ? unrounded : call;
+    }
+    if (ROUNDING_FUNCTIONS.contains(function)) {
+      return BuiltInFunctions.REGISTRY.createCall(function, unrounded.arguments());
+    }
+    DataType wideType = widenType(type);
+    List<Expr> arguments = new ArrayList<>(unrounded.arguments());
+    if (!OPERATORS.contains(function)) {
+      arguments.replaceAll(
+          value -> Types.isDecimal(value.type()) ? Coercions.coerce(value, wideType) : value);
+    }
+    return declareType(new Expr.Call(function, wideType, arguments), type);
+  }
+
+  /** Returns the type with guard digits for {@code type}. They may take integer digits above 22. */
+  static DataType widenType(DataType type) {
+    int freeDigits = Types.MAX_DECIMAL_PRECISION - type.getPrecision();
+    return Types.createDecimal(
+        Types.MAX_DECIMAL_PRECISION,
+        Math.max(type.getScale() + freeDigits, Coercions.WIDE_DECIMAL.getScale()));
+  }
+}
