@@ -33,6 +33,7 @@
     <module>distribution</module>
     <module>tests/acceptance</module>
     <module>tests/flink-acceptance</module>
+    <module>tests/kafka-acceptance</module>
   </modules>
 
   <properties>
