@@ -212,9 +212,9 @@ public final class LoadGenerator {
   }
 
   private List<PartitionContents> createPartitions(Table table) {
-    boolean movesRows = warehouse.findLargeData().isPresent();
+    boolean hasLargeData = warehouse.findLargeData().isPresent();
     return IntStream.range(0, table.partitionCount())
-        .mapToObj(age -> new PartitionContents(table.keyModel(), age, movesRows))
+        .mapToObj(age -> new PartitionContents(table.keyModel(), age, hasLargeData))
         .toList();
   }
 

@@ -21,9 +21,14 @@ final class PartitionContents {
   /** The share of timed updates that take the oldest shipment, and so retract a minimum. */
   private static final double OLDEST_UPDATE_SHARE = 0.1;
 
+  private static final long AUDIT_CODE_BOUND = 1L << 40;
+
+  /** Keeps the sum over 250 million rows within a BIGINT. */
+  private static final long LARGE_DATA_AUDIT_CODE_BOUND = 1L << 36;
+
   private final KeyModel keyModel;
   private final int age;
-  private final boolean movesRows;
+  private final boolean hasLargeData;
 
   /** The latest row of each shipment; empty for a DUPLICATE table, whose rows never change. */
   private final RowList latestRows = new RowList();
@@ -34,11 +39,11 @@ final class PartitionContents {
   private int shipmentCount;
   private int oldestUpdateCount;
 
-  /** With {@code movesRows}, upserts also change hubs and customers. */
-  PartitionContents(KeyModel keyModel, int age, boolean movesRows) {
+  /** With {@code hasLargeData}, upserts also change hubs and customers. */
+  PartitionContents(KeyModel keyModel, int age, boolean hasLargeData) {
     this.keyModel = keyModel;
     this.age = age;
-    this.movesRows = movesRows;
+    this.hasLargeData = hasLargeData;
   }
 
   synchronized int getShipmentCount() {
@@ -106,7 +111,7 @@ final class PartitionContents {
   private Row generateUpdate(
       RandomGenerator random, Row previous, OptionalInt second, RowChanges changes) {
     boolean replaces = keyModel == KeyModel.UNIQUE;
-    boolean moves = replaces && movesRows;
+    boolean moves = replaces && hasLargeData;
     Row row =
         drawRow(
             random,
@@ -154,7 +159,7 @@ final class PartitionContents {
       RandomGenerator random, int shipment, int hub, int customer, int status, OptionalInt second) {
     int parcelCount = random.nextInt(1, 10);
     int weightGrams = random.nextInt(100, Freight.MAX_WEIGHT_GRAMS);
-    long auditCode = random.nextLong(1L << 40);
+    long auditCode = random.nextLong(hasLargeData ? LARGE_DATA_AUDIT_CODE_BOUND : AUDIT_CODE_BOUND);
     long randomSecond =
         (10 + auditCode % 13) * 3600 + (10 + auditCode % 49) * 60 + 10 + auditCode % 50;
     return new Row(

@@ -5,8 +5,8 @@ package io.yardmaster.testing.history;
  *
  * @param age the partition, in days before the newest one
  * @param shipment the index of the shipment within its partition
- * @param auditCode a random measure of 40 bits, which makes the sum over any set of loads differ
- *     from the sum over any other set
+ * @param auditCode a random measure of 36 to 40 bits, which makes the sum over any set of loads
+ *     differ from the sum over any other set
  * @param second the event time, in seconds after the midnight that starts its partition
  */
 public record Row(
