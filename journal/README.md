@@ -33,6 +33,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [A voter that returns with an empty, old or damaged disk](voter-amnesia.md)
 - [What a commit and a visible record carry](commit-evidence.md)
 - [A label index that never pauses replay](label-index.md)
+- [Labels that outlive their rows](label-lifecycle.md)
 - [Metadata at a million tablets and 50 million labels](metadata-scale.md)
 - [Placement: fewer nodes per partition](placement.md)
 - [Repair as one loop per tablet](repair-loop.md)
@@ -42,6 +43,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 - [Reading loads: threads, parsers and ambiguous files](load-input.md)
 - [Group commit that keeps labels](group-commit.md)
+- [Repeating the Kafka connector's loads](kafka-connector.md)
 - [The version budget](version-budget.md)
 - [What the limit on concurrent groups gains](concurrency-limit.md)
 - [Sixty thousand loads a minute, for ten minutes](sustained-rate.md)

@@ -10,7 +10,7 @@ Comments and journal entries cite these by number.
 | S4 | Replay decides a commit: free labels, an open id block, existing partitions, staged majorities. The first outcome is final. |
 | S5 | Rowsets are discarded only once the journal shows that they can never commit. An unknown outcome is reported as unknown. |
 | S6 | One record makes a transaction visible, after its predecessors, once a majority of each tablet holds it. |
-| S7 | Labels belong to a database and are kept forever. |
+| S7 | Labels belong to a database and are kept until an administrator releases them. A retry is not told `FINISHED` if the label went to another table. |
 | S8 | A query passes a read barrier that starts after it arrived. No rule depends on a clock. |
 | S9 | Replay decides replica changes. A replica votes once it has caught up, and goes only if enough complete ones stay. |
 | S10 | Only replicas that this journal placed are dropped. DROP and TRUNCATE can be undone. |
