@@ -19,6 +19,9 @@ import java.util.function.Function;
  * or rejected at once, because requests that waited with their memory could deadlock.
  */
 public final class Admission {
+  /** The budget of {@link ResourceGroup#EXPRESSION_MEMORY}: an eighth of a node's default heap. */
+  public static final long EXPRESSION_MEMORY_BYTES = 128 << 20;
+
   private static final int CACHE_BUILD_CONCURRENCY = 2;
   private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -90,6 +93,7 @@ public final class Admission {
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
       case CACHE_BUILDS -> new Budget(name, "concurrency", CACHE_BUILD_CONCURRENCY, registry);
       case MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS -> new Budget(name, "concurrency", 1, registry);
+      case EXPRESSION_MEMORY -> new Budget(name, "limitBytes", EXPRESSION_MEMORY_BYTES, registry);
       case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);
       case PARSE_TREES -> getMemory(MemoryShare.PARSE_TREES);
       case RETAINED_PARSE_TREES -> getMemory(MemoryShare.RETAINED_PARSE_TREES);
@@ -105,7 +109,12 @@ public final class Admission {
               "query_small_",
               settings.get(AdmissionSettings.SMALL_MAX_QUEUE_DELAY),
               settings.get(AdmissionSettings.SMALL_QUEUE_TIMEOUT));
-      case LARGE_QUERIES, EXPORTS, CACHE_BUILDS, MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS ->
+      case LARGE_QUERIES,
+          EXPORTS,
+          CACHE_BUILDS,
+          MEMORY_INTENSIVE_QUERIES,
+          EXPRESSION_MEMORY,
+          ISOLATED_CALLS ->
           new AdmissionQueue.Limits(
               maxLength,
               "query_large_",

@@ -12,6 +12,8 @@ public enum ResourceGroup {
   CACHE_BUILDS,
   /** Queries that need much of {@link MemoryShare#QUERIES}, and so run one at a time. */
   MEMORY_INTENSIVE_QUERIES,
+  /** Queries with costly expressions. Its permits are the bytes that they may need on one node. */
+  EXPRESSION_MEMORY,
   /**
    * Function calls that may take long and cannot yield; see {@link RequestControl#callIsolated}.
    */

@@ -62,6 +62,7 @@ final class FragmentGroup implements Executor {
   }
 
   RemoteFragment createFragment(NodeScan scan) {
+    context.failures().checkResendAllowed();
     RemoteFragment fragment = new RemoteFragment(services, this, fragments.size() + 1, scan);
     fragments.add(fragment);
     return fragment;

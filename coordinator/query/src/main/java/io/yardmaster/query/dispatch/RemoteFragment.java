@@ -206,6 +206,9 @@ final class RemoteFragment {
     } else if (services.eventLoop().nanoTime() - group.getContext().deadlineNanos() >= 0) {
       fail(ErrorCode.TIMEOUT, reason);
     } else {
+      if (cause.getReason() == RpcException.Reason.CONNECTION_LOST) {
+        group.getContext().failures().addLostFragment(scan, address, group.getQueryId());
+      }
       failNode(reason);
     }
   }

@@ -1,11 +1,13 @@
 package io.yardmaster.query.dispatch;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.ReplicaResult;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -14,8 +16,45 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes and replicas that failed one query, which it does not try again. Thread-safe. */
 public final class ReplicaFailures {
+  /** Stands for the tablet id of a shuffle fragment, which scans none. */
+  private static final long SHUFFLE_KEY = 0;
+
+  /** A node whose connection closed while it ran a fragment of one stage execution. */
+  private record LostFragment(String address, long queryId) {}
+
+  private final Map<Long, LostFragment> lostFragmentsByTabletId = new ConcurrentHashMap<>();
   private final Map<Long, String> reasonsByNodeId = new ConcurrentHashMap<>();
   private final Map<Long, String> reasonsByReplicaId = new ConcurrentHashMap<>();
+
+  private volatile @Nullable String resendRefusal;
+
+  /** The same work on a second node is a retry. If that node fails too, the work is the suspect. */
+  void addLostFragment(NodeScan scan, String address, long queryId) {
+    boolean isShuffle = scan.tablets().isEmpty();
+    for (long key :
+        isShuffle
+            ? List.of(SHUFFLE_KEY)
+            : Lists.transform(scan.tablets(), TabletScan::getTabletId)) {
+      LostFragment first =
+          lostFragmentsByTabletId.putIfAbsent(key, new LostFragment(address, queryId));
+      // The workers of one execution have different rows, and can fail together with their rack.
+      if (first != null
+          && !first.address().equals(address)
+          && !(isShuffle && first.queryId() == queryId)) {
+        resendRefusal =
+            "Nodes %s and %s both closed their connection while running the same part of the query. It may have stopped them, so it is not sent to a third node"
+                .formatted(first.address(), address);
+      }
+    }
+  }
+
+  /** Throws {@code UNAVAILABLE} if the query may have stopped two nodes. */
+  void checkResendAllowed() {
+    String refusal = resendRefusal;
+    if (refusal != null) {
+      throw new YardmasterException(ErrorCode.UNAVAILABLE, refusal);
+    }
+  }
 
   void addNode(long nodeId, String reason) {
     reasonsByNodeId.put(nodeId, reason);

@@ -48,7 +48,10 @@ public final class StageDispatcher {
     FragmentGroup group = new FragmentGroup(services, context);
     StageOutput output = new StageOutput(group);
     if (stage.sources().isEmpty()) {
-      group.execute(new ScanExecution(services, stage, group, output, hedgingEnabled)::start);
+      group.execute(
+          new ScanExecution(
+                  services, stage, group, output, hedgingEnabled && context.hedgingAllowed())
+              ::start);
     } else {
       group.execute(
           () ->

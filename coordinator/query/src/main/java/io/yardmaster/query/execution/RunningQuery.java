@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Permit;
 import io.yardmaster.admission.RequestControl;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
@@ -16,6 +18,7 @@ import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.query.resource.QueryPermit;
@@ -37,7 +40,9 @@ final class RunningQuery implements QueryResult {
   private final QueryPermit permit;
   private final RetryPolicy retryPolicy;
   private final SizeFeedback feedback = new SizeFeedback();
+  private final PlanCost cost;
   private DispatchContext dispatchContext;
+  private @Nullable Permit expressionPermit;
   private @Nullable QueryAttempt attempt;
 
   RunningQuery(
@@ -49,6 +54,7 @@ final class RunningQuery implements QueryResult {
     this.control = new RequestControl(admission, options.user(), options.timeout());
     this.permit = new QueryPermit(services.clock(), control);
     this.retryPolicy = new RetryPolicy(control, admission.getMemory(MemoryShare.QUERIES));
+    this.cost = PlanCost.estimate(plan, image.catalog());
     this.dispatchContext = createDispatchContext(image);
   }
 
@@ -85,6 +91,9 @@ final class RunningQuery implements QueryResult {
     if (attempt != null) {
       attempt.close();
     }
+    if (expressionPermit != null) {
+      expressionPermit.close();
+    }
     permit.release();
   }
 
@@ -94,6 +103,13 @@ final class RunningQuery implements QueryResult {
 
   /** Returns the first attempt that computes the start of the result. */
   private QueryAttempt runAttempts() {
+    cost.checkLimits();
+    if (cost.isHeavy()) {
+      // It precedes every other permit, so queries cannot wait in a cycle.
+      expressionPermit =
+          control.awaitPermit(
+              control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getWeightBytes()));
+    }
     while (true) {
       PhysicalPlan physicalPlan =
           services.createPhysicalPlan(plan, dispatchContext.image(), feedback);
@@ -146,6 +162,10 @@ final class RunningQuery implements QueryResult {
 
   private DispatchContext createDispatchContext(MetadataImage image) {
     return new DispatchContext(
-        image, control.getDeadlineNanos(), options.memoryLimitBytes(), new ReplicaFailures());
+        image,
+        control.getDeadlineNanos(),
+        options.memoryLimitBytes(),
+        /* hedgingAllowed= */ !cost.isHeavy(),
+        new ReplicaFailures());
   }
 }

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -78,6 +79,7 @@ public final class FakeStorageNodes implements StorageClient {
   private final Map<Long, Behavior> behaviors = new ConcurrentHashMap<>();
   private final Map<FragmentKey, Fragment> fragments = new ConcurrentHashMap<>();
   private final Set<Long> exhaustedNodeIds = ConcurrentHashMap.newKeySet();
+  private volatile Predicate<Request> crashCondition = _ -> false;
   private final Queue<Request> executeRequests = new ConcurrentLinkedQueue<>();
 
   public FakeStorageNodes(TestWarehouse warehouse, EventLoop eventLoop) {
@@ -91,6 +93,11 @@ public final class FakeStorageNodes implements StorageClient {
 
   public void setBehaviorOfAll(Behavior behavior) {
     setBehavior(behavior, LongStream.rangeClosed(1, TestWarehouse.NODE_COUNT).toArray());
+  }
+
+  /** Makes a node close its connection instead of answering a fragment that matches. */
+  public void setCrashCondition(Predicate<Request> condition) {
+    crashCondition = condition;
   }
 
   /** Makes the node refuse fragments with {@code MEMORY_LIMIT}. */
@@ -129,6 +136,10 @@ public final class FakeStorageNodes implements StorageClient {
     }
     if (request.hasExecuteFragment()) {
       executeRequests.add(request);
+      if (crashCondition.test(request)) {
+        return CompletableFuture.failedFuture(
+            new RpcException(RpcException.Reason.CONNECTION_LOST, "Connection reset"));
+      }
     }
     Behavior behavior = behaviors.getOrDefault(request.getNodeId(), Behavior.HEALTHY);
     CompletableFuture<Reply> outcome = new CompletableFuture<>();

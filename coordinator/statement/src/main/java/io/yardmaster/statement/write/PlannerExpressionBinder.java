@@ -12,6 +12,7 @@ import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
@@ -63,7 +64,10 @@ public final class PlannerExpressionBinder implements ExpressionBinder {
     SqlExpression typed =
         new FieldTyping(fields, targetType, compiler)
             .insertCasts(parser.parseExpression(SqlText.tokenize(sql)));
-    return strict ? StrictChecks.compileWithChecks(typed, compiler) : compiler.apply(typed);
+    Expr expression =
+        strict ? StrictChecks.compileWithChecks(typed, compiler) : compiler.apply(typed);
+    PlanCost.estimate(expression, columns.size()).checkLimits();
+    return expression;
   }
 
   /** A load has a time, but no session and no right to read tables. */

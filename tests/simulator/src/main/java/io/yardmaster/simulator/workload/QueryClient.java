@@ -80,7 +80,11 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
             .startStage(
                 stage,
                 new DispatchContext(
-                    image, deadlineNanos, /* memoryLimitBytes= */ 0, new ReplicaFailures()));
+                    image,
+                    deadlineNanos,
+                    /* memoryLimitBytes= */ 0,
+                    /* hedgingAllowed= */ true,
+                    new ReplicaFailures()));
     Set<Long> partitionIds =
         table.partitions().getEntries().stream()
             .map(PartitionIndex.Entry::id)

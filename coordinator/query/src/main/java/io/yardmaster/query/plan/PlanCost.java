@@ -1,0 +1,231 @@
+package io.yardmaster.query.plan;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Longs;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.DataType;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the work of a plan's expressions, which neither a node nor a coordinator can limit while
+ * it runs. journal/fragment-limits.md has the model, and what it leaves out.
+ *
+ * @param memoryBytes the memory of one process for the batches in progress
+ * @param stepsPerRow the most bytes that one operator may copy or compare for one row
+ */
+public record PlanCost(long memoryBytes, long stepsPerRow) {
+  private static final long MAX_MEMORY_BYTES = Admission.EXPRESSION_MEMORY_BYTES;
+
+  /** About a second. A node notices a timeout or a cancellation only between batches. */
+  private static final long MAX_STEPS_PER_ROW = 1 << 30;
+
+  /** A plan is heavy above this fraction of either limit. */
+  private static final int HEAVY_DIVISOR = 16;
+
+  /** A scan returns about 1 MiB at a time, so longer values come in batches of fewer rows. */
+  private static final int STORED_STRING_BYTES = Types.MAX_STRING_BYTES / Batch.TARGET_ROW_COUNT;
+
+  /** Shorter strings are not tracked when many rows share them. */
+  private static final int LONG_STRING_BYTES = 8 * STORED_STRING_BYTES;
+
+  private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
+      ImmutableSet.of("case", "if", "coalesce", "ifnull");
+
+  /** Throws {@code MEMORY_LIMIT} or {@code LIMIT_EXCEEDED} if the plan must not run. */
+  public void checkLimits() {
+    if (memoryBytes > MAX_MEMORY_BYTES) {
+      throw new YardmasterException(
+          ErrorCode.MEMORY_LIMIT,
+          "The expressions may need %d bytes at once, which exceeds the limit of %d: compute fewer or shorter strings"
+              .formatted(memoryBytes, MAX_MEMORY_BYTES));
+    }
+    if (stepsPerRow > MAX_STEPS_PER_ROW) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The string functions may copy or compare %d bytes for one row, which exceeds the limit of %d: shorten their arguments, for example with left()"
+              .formatted(stepsPerRow, MAX_STEPS_PER_ROW));
+    }
+  }
+
+  /** Returns whether a few dozen concurrent executions could exhaust a node. */
+  public boolean isHeavy() {
+    return getWeightBytes() > MAX_MEMORY_BYTES / HEAVY_DIVISOR;
+  }
+
+  /** Returns the larger of the plan's shares of the two limits, scaled to bytes. */
+  public long getWeightBytes() {
+    return Math.max(memoryBytes, stepsPerRow / (MAX_STEPS_PER_ROW / MAX_MEMORY_BYTES));
+  }
+
+  public static PlanCost estimate(LogicalPlan plan, Catalog catalog) {
+    Subtree subtree = new Subtree(plan, catalog);
+    return new PlanCost(subtree.memoryBytes, subtree.stepsPerRow);
+  }
+
+  /** Estimates an expression outside a plan, over {@code columnCount} columns like stored ones. */
+  public static PlanCost estimate(Expr expression, int columnCount) {
+    long[] lengths = new long[columnCount];
+    Arrays.fill(lengths, STORED_STRING_BYTES);
+    ExpressionCost cost = new ExpressionCost(List.of(expression), lengths);
+    return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow());
+  }
+
+  /** The cost of an operator and its inputs. */
+  private static final class Subtree {
+    long memoryBytes;
+    long stepsPerRow;
+
+    /** By output column: a bound on the bytes of a string, or 0 for another type. */
+    long[] lengths = {};
+
+    /** The bytes of each output row that all rows of a batch may share, as they do a constant. */
+    long sharedBytesPerRow;
+
+    Subtree(LogicalPlan plan, Catalog catalog) {
+      for (LogicalPlan input : plan.getInputs()) {
+        addInput(new Subtree(input, catalog), plan instanceof LogicalPlan.UnionAll);
+      }
+      switch (plan) {
+        case LogicalPlan.Scan scan -> {
+          lengths = boundStoredLengths(scan, catalog);
+          addPredicate(scan.predicate());
+        }
+        case LogicalPlan.Values values ->
+            lengths = measureLengths(values.rows(), values.types().size());
+        case LogicalPlan.Filter filter -> addPredicate(filter.predicate());
+        case LogicalPlan.Project project -> {
+          lengths = addExpressions(project.expressions());
+          sharedBytesPerRow = sumSharedBytes(project.expressions());
+        }
+        case LogicalPlan.Join join -> {
+          addPredicate(join.residual());
+          copySharedStrings();
+          lengths = retainStringColumns(join.types(), column -> lengths[column]);
+          // One row of either side may be joined with a whole batch of the other.
+          sharedBytesPerRow =
+              Arrays.stream(lengths).filter(length -> length > LONG_STRING_BYTES).sum();
+        }
+        case LogicalPlan.Sort sort -> {
+          if (!sort.keys().isEmpty()) {
+            copySharedStrings();
+          }
+        }
+        case LogicalPlan.UnionAll _ -> {}
+        case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
+          copySharedStrings();
+          long maxLength = Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max);
+          lengths = retainStringColumns(plan.types(), _ -> maxLength);
+        }
+      }
+    }
+
+    /** An operator that stores its input copies a whole batch before it checks its memory limit. */
+    private void copySharedStrings() {
+      memoryBytes += sharedBytesPerRow * Batch.TARGET_ROW_COUNT;
+      sharedBytesPerRow = 0;
+    }
+
+    /** Most functions copy their result into a bounded vector, but a conditional one need not. */
+    private long sumSharedBytes(List<Expr> outputs) {
+      long byteCount = 0;
+      for (int column = 0; column < lengths.length; column++) {
+        if (lengths[column] > LONG_STRING_BYTES && mayBeShared(outputs.get(column))) {
+          byteCount += lengths[column];
+        }
+      }
+      return byteCount;
+    }
+
+    private boolean mayBeShared(Expr expression) {
+      return Types.isString(expression.type())
+          && switch (expression) {
+            case Expr.Constant constant ->
+                StringLengths.measureConstant(constant) > LONG_STRING_BYTES;
+            case Expr.ColumnReference _ -> sharedBytesPerRow > 0;
+            case Expr.Call call ->
+                CONDITIONAL_FUNCTIONS.contains(call.function())
+                    && call.arguments().stream().anyMatch(this::mayBeShared);
+          };
+    }
+
+    private static long[] retainStringColumns(List<DataType> types, IntToLongFunction getLength) {
+      long[] lengths = new long[types.size()];
+      Arrays.setAll(
+          lengths, column -> Types.isString(types.get(column)) ? getLength.applyAsLong(column) : 0);
+      return lengths;
+    }
+
+    /** The branches of a union run one after the other. */
+    private void addInput(Subtree input, boolean isUnionBranch) {
+      stepsPerRow = Math.max(stepsPerRow, input.stepsPerRow);
+      sharedBytesPerRow = Math.max(sharedBytesPerRow, input.sharedBytesPerRow);
+      memoryBytes =
+          isUnionBranch
+              ? Math.max(memoryBytes, input.memoryBytes)
+              : memoryBytes + input.memoryBytes;
+      if (isUnionBranch && lengths.length > 0) {
+        Arrays.setAll(lengths, column -> Math.max(lengths[column], input.lengths[column]));
+      } else {
+        lengths = Longs.concat(lengths, input.lengths);
+      }
+    }
+
+    private void addPredicate(@Nullable Expr predicate) {
+      if (predicate != null) {
+        var _ = addExpressions(List.of(predicate));
+      }
+    }
+
+    /** Returns the string lengths of the results. */
+    private long[] addExpressions(List<Expr> expressions) {
+      ExpressionCost cost = new ExpressionCost(expressions, lengths);
+      memoryBytes += cost.getMemoryBytes();
+      stepsPerRow = Math.max(stepsPerRow, cost.getStepsPerRow());
+      return cost.getOutputLengths();
+    }
+
+    private static long[] boundStoredLengths(LogicalPlan.Scan scan, Catalog catalog) {
+      Int2IntMap lengthsById = new Int2IntOpenHashMap();
+      for (ColumnDefinition column :
+          catalog.getTable(scan.tableId()).definition().getColumnsList()) {
+        if (column.getMaxLength() > 0 && column.getMaxLength() < STORED_STRING_BYTES) {
+          lengthsById.put(column.getColumn().getColumnId(), column.getMaxLength());
+        }
+      }
+      return retainStringColumns(
+          scan.types(),
+          column ->
+              lengthsById.getOrDefault(
+                  scan.columns().get(column).getColumnId(), STORED_STRING_BYTES));
+    }
+
+    /** Rows that are computed on demand, such as those of a listing, count as stored ones. */
+    private static long[] measureLengths(Iterable<List<Expr.Constant>> rows, int columnCount) {
+      long[] lengths = new long[columnCount];
+      if (rows instanceof Collection) {
+        for (List<Expr.Constant> row : rows) {
+          Arrays.setAll(
+              lengths,
+              column -> Math.max(lengths[column], StringLengths.measureConstant(row.get(column))));
+        }
+      } else {
+        Arrays.fill(lengths, STORED_STRING_BYTES);
+      }
+      return lengths;
+    }
+  }
+}

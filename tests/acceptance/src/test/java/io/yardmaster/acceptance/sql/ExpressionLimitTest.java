@@ -1,0 +1,136 @@
+package io.yardmaster.acceptance.sql;
+
+import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.yardmaster.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Expressions that would exhaust a node, and the large ones of real tools that must still run. */
+class ExpressionLimitTest {
+  private static final TestDatabase DATABASE = TestDatabase.create();
+  private static final String MEMORY_LIMIT = "at once, which exceeds the limit of 134217728";
+  private static final String STEP_LIMIT = "for one row, which exceeds the limit of 1073741824";
+
+  @BeforeAll
+  static void createTable() throws SQLException {
+    try (Connection connection = DATABASE.openConnection(0)) {
+      executeSql(connection, "CREATE TABLE t (id INT, s STRING) DISTRIBUTED BY HASH(id) BUCKETS 1");
+      executeSql(connection, "INSERT INTO t VALUES " + repeatTerm("(#, 'a#')", 3_000, ","));
+    }
+  }
+
+  static Stream<Arguments> listExcessiveQueries() {
+    String paddings = repeatTerm("lpad(s, 1040000 + #, 'x')", 14, ",");
+    return Stream.of(
+        arguments(
+            "nested calls",
+            MEMORY_LIMIT,
+            "SELECT length(%s) FROM t".formatted(nestTerm("least(" + paddings + ", $)", 60))),
+        arguments(
+            "nested calls on the coordinator",
+            MEMORY_LIMIT,
+            "SELECT length(%s) FROM (SELECT max(s) s FROM t) m"
+                .formatted(nestTerm("least(" + paddings + ", $)", 50))),
+        arguments(
+            "nested branches",
+            MEMORY_LIMIT,
+            "SELECT %s FROM t"
+                .formatted(nestTerm("if(id DIV 4 = #, lpad(s, 1000000, 'x'), $)", 60))),
+        arguments(
+            "retained patterns",
+            MEMORY_LIMIT,
+            "SELECT id FROM t WHERE "
+                + repeatTerm("'a' LIKE lpad(s, 1000000 + #, 'x')", 300, " OR ")),
+        arguments(
+            "sorted constant",
+            MEMORY_LIMIT,
+            "SELECT id, if(id < 0, s, repeat('x', 1000000)) c FROM t ORDER BY c LIMIT 1"),
+        arguments(
+            "sorted join",
+            MEMORY_LIMIT,
+            "SELECT id, c FROM t, (SELECT lpad(max(s), 500000, 'x') c FROM t) m ORDER BY id LIMIT 1"),
+        arguments(
+            "quadratic search",
+            STEP_LIMIT,
+            "SELECT locate(concat(repeat(s, 40000), 'b'), repeat(s, 80000)) FROM t"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listExcessiveQueries")
+  void refusesExcessiveQuery(String description, String expectedMessage, String sql)
+      throws SQLException {
+    try (Connection connection = DATABASE.openConnection(0)) {
+      assertThatThrownBy(() -> executeSql(connection, sql))
+          .as(description)
+          .hasMessageContaining(expectedMessage);
+    }
+  }
+
+  @Test
+  void refusesExcessiveExpressionInLoad() {
+    Map<String, String> headers =
+        Map.of(
+            "columns",
+            "s, id = length(%s)".formatted(nestTerm("least(lpad(s, 1000000, 'x'), $)", 50)));
+
+    assertThat(
+            TestCluster.getShared()
+                .getClient(0)
+                .sendStreamLoad(DATABASE.name(), "t", headers, "a")
+                .toString())
+        .contains(MEMORY_LIMIT);
+  }
+
+  static Stream<String> listRealisticSelectLists() {
+    return Stream.of(
+        nestTerm("if(id = #, concat(upper(s), ' - ', s), $)", 55),
+        nestTerm("replace($, 'S#', 'State number #')", 55),
+        nestTerm("regexp_replace($, '([a-z]+)-#', '<match>')", 10),
+        nestTerm("concat(trim(s), '/', $)", 55),
+        "CASE %s END"
+            .formatted(repeatTerm("WHEN lower(s) REGEXP '^a#[0-9]{2}' THEN 'group #'", 300, " ")),
+        repeatTerm("s LIKE '%keyword #%'", 1_000, " OR "),
+        repeatTerm("json_extract(s, '$.field#')", 500, ","),
+        "locate(s, concat(repeat(' ', id), s))");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listRealisticSelectLists")
+  void answersRealisticQuery(String selectList) throws SQLException {
+    try (Connection connection = DATABASE.openConnection(0)) {
+      assertThat(
+              executeSql(
+                  connection, "SELECT %s FROM t WHERE id < 5 ORDER BY 1".formatted(selectList)))
+          .hasSize(5);
+    }
+  }
+
+  /** Joins copies of {@code term}, with their index in place of each {@code #}. */
+  private static String repeatTerm(String term, int count, String delimiter) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> term.replace("#", Integer.toString(index)))
+        .collect(joining(delimiter));
+  }
+
+  /** Like {@link #repeatTerm}, but each copy has the previous one in place of {@code $}. */
+  private static String nestTerm(String term, int depth) {
+    String expression = "s";
+    for (int level = 0; level < depth; level++) {
+      expression = term.replace("#", Integer.toString(level)).replace("$", expression);
+    }
+    return expression;
+  }
+}
