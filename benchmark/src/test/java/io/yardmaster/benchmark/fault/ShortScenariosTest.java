@@ -3,6 +3,7 @@ package io.yardmaster.benchmark.fault;
 import static io.yardmaster.benchmark.fault.LoadedCluster.TIMEOUT;
 import static io.yardmaster.benchmark.fault.ProbeTable.commitLoad;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -136,7 +137,9 @@ class ShortScenariosTest {
   void finishesPreCommittedLoadWhoseTableIsDropped() {
     CoordinatorClient client = loaded.getClients().getFirst();
     long transactionId = ProbeTable.create(client, "t").preCommitLoad(client, "prepared", 1);
-    client.executeSql("DROP TABLE probe.t");
+    assertThatThrownBy(() -> client.executeSql("DROP TABLE probe.t"))
+        .hasStackTraceContaining("label=prepared is pre-committed");
+    client.executeSql("DROP TABLE probe.t FORCE");
     ProbeTable successor = ProbeTable.create(client, "t");
 
     commitLoad(client, transactionId);

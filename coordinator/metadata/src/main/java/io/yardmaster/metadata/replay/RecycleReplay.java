@@ -21,6 +21,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -68,7 +69,9 @@ record RecycleReplay(MetadataDelta delta) {
         "The partitions of table '%s' changed concurrently",
         table.name());
     if (!command.getForce()) {
-      requireNoPrecommit(table, entries);
+      Set<Long> partitionIds =
+          entries.stream().map(PartitionIndex.Entry::id).collect(Collectors.toSet());
+      requireNoPrecommit("truncate", partition -> partitionIds.contains(partition.id()));
     }
     Predicate<Partition> isUnused = delta.toImage().createUnusedPartitionFilter();
     for (int index = 0; index < entries.size(); index++) {
@@ -148,6 +151,9 @@ record RecycleReplay(MetadataDelta delta) {
       purgeObject(kind, id);
       return;
     }
+    if (delta.toImage().supports(Feature.DROP_REFUSES_PRECOMMIT)) {
+      requireNoPrecommit("drop rows of", partition -> getEnclosingId(kind, partition) == id);
+    }
     RecycledObject object =
         RecycledObject.newBuilder()
             .setKind(kind)
@@ -158,22 +164,34 @@ record RecycleReplay(MetadataDelta delta) {
     delta.catalog = delta.catalog.addToRecycleBin(object);
   }
 
-  /** Its commit can no longer be refused (S4), and would acknowledge rows that no query sees. */
-  private void requireNoPrecommit(Table table, List<PartitionIndex.Entry> entries) {
-    Set<Long> partitionIds =
-        entries.stream().map(PartitionIndex.Entry::id).collect(Collectors.toSet());
+  /** The commit of a pre-committed load would acknowledge rows that no query sees. */
+  private void requireNoPrecommit(String operation, Predicate<Partition> isRemoved) {
     for (UnfinishedTransaction transaction : delta.transactions.values()) {
       TransactionStatus status = transaction.getStatus();
-      require(
-          status.getState() != TransactionState.PRECOMMITTED
-              || status.getPartitionsList().stream()
-                  .noneMatch(write -> partitionIds.contains(write.getPartitionId())),
-          ErrorCode.INVALID_TRANSACTION_STATE,
-          "Cannot truncate table '%s': txnId=%d with label=%s is pre-committed. Retry after its commit or abort, or add FORCE to discard its rows too",
-          table.name(),
-          status.getTxnId(),
-          status.getFirstLabel());
+      if (status.getState() == TransactionState.PRECOMMITTED
+          && status.getPartitionsList().stream()
+              .map(write -> delta.partitions.get(write.getPartitionId()))
+              .filter(Objects::nonNull)
+              .anyMatch(isRemoved)) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_TRANSACTION_STATE,
+            "Cannot %s table '%s': txnId=%d with label=%s is pre-committed. Retry after its commit or abort. TRUNCATE and DROP with FORCE discard its rows too"
+                .formatted(
+                    operation,
+                    getTable(status.getTableId()).name(),
+                    status.getTxnId(),
+                    status.getFirstLabel()));
+      }
     }
+  }
+
+  /** Returns the id of {@code partition}, of its table or of its database. */
+  private long getEnclosingId(RecycledObject.Kind kind, Partition partition) {
+    return switch (kind) {
+      case DATABASE -> getTable(partition.tableId()).databaseId();
+      case TABLE -> partition.tableId();
+      case PARTITION, UNRECOGNIZED -> partition.id();
+    };
   }
 
   private void dropPartition(Partition partition, boolean force) {
@@ -236,6 +254,7 @@ record RecycleReplay(MetadataDelta delta) {
       case PARTITION, UNRECOGNIZED -> {
         TabletLayout layout = delta.getPartition(id).layout();
         delta.partitions = delta.partitions.minus(id);
+        delta.removeDivergedReplicas(diverged -> diverged.getPartitionId() == id);
         delta.writeHistory(
             history ->
                 IntStream.range(0, layout.getSlotCount())
