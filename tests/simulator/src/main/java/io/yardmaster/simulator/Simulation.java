@@ -1,11 +1,13 @@
 package io.yardmaster.simulator;
 
 import com.google.common.collect.Multiset;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.simulator.cluster.ClusterInspector;
 import io.yardmaster.simulator.cluster.FaultInjector;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
+import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.runtime.Network;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
@@ -13,6 +15,8 @@ import io.yardmaster.simulator.runtime.Violation;
 import io.yardmaster.simulator.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -20,17 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run. Each round injects faults under traffic, requires repair while loads continue, then
- * requires an idle cluster without leftovers, and finally loads and reads every table.
+ * requires an idle cluster without leftovers, and finally loads and reads every table. Some runs
+ * end by replacing disks under pre-committed loads.
  */
 public final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPAIR_REQUEST_INTERVAL = Duration.ofMillis(400);
 
+  /** Within this time every coordinator learns that a restarted node is alive. */
+  private static final Duration LIVENESS_DELAY = Duration.ofSeconds(3);
+
   private final Scheduler scheduler;
   private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final Workload workload;
+  private final ClusterInspector inspector;
 
   /**
    * The outcome of one seed.
@@ -47,6 +56,7 @@ public final class Simulation {
     scheduler.traceEvent(scenario);
     cluster = new SimulatedCluster(scheduler, scenario);
     workload = new Workload(scheduler, scenario, cluster);
+    inspector = new ClusterInspector(cluster);
   }
 
   /**
@@ -73,6 +83,9 @@ public final class Simulation {
     do {
       runRound();
     } while (scheduler.drawBoolean(0.2));
+    if (scheduler.drawBoolean(0.3)) {
+      replaceDisksUnderPrecommits();
+    }
   }
 
   private void runRound() {
@@ -80,12 +93,16 @@ public final class Simulation {
     workload.startTraffic(
         scenario.requestInterval(), scheduler.drawElement(List.of(0.0, 0.03, 0.15)));
     faults.startFaults();
+    while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
+        && scheduler.drawBoolean(0.7)) {
+      scheduler.schedule(scheduler.drawDuration(1_000, 10_000), workload::raiseFeatureLevel);
+    }
     scheduler.runFor(scheduler.drawDuration(4_000, 20_000));
 
     scheduler.traceEvent("faults stop");
     faults.stopFaults();
     workload.startTraffic(REPAIR_REQUEST_INTERVAL, 0);
-    ClusterInspector inspector = new ClusterInspector(cluster);
+
     MetadataImage target = cluster.getCommittedImage();
     runUntilResolved(() -> inspector.findUnrepairedTablet(target));
 
@@ -94,6 +111,30 @@ public final class Simulation {
     scheduler.runFor(Network.MAX_DELAY);
     runUntilResolved(() -> workload.findUnansweredRequest().or(inspector::findLeftover));
     runRequests(workload::createTables);
+    runRequests(workload::probeTables);
+  }
+
+  /**
+   * Waits between two disks only for the committed versions, so a pre-commit can lose every copy.
+   */
+  private void replaceDisksUnderPrecommits() {
+    List<NodeHost> nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, scheduler.getRandom());
+    runRequests(workload::precommitLoads);
+    for (NodeHost node : nodes) {
+      scheduler.traceEvent("replacing the disk of", node);
+      node.wipeDisk();
+      if (scheduler.drawBoolean(0.5)) {
+        runRequests(workload::precommitLoads);
+      }
+      node.startIfDead();
+      runUntilResolved(
+          () -> inspector.findUnderReplicatedTablet().or(inspector::findUnreportedPrecommit));
+      scheduler.runFor(LIVENESS_DELAY);
+    }
+    runRequests(workload::probeTables);
+    runRequests(() -> workload.finishPrecommits(txnId -> inspector.countStagedCopies(txnId) == 0));
+    runUntilResolved(inspector::findLeftover);
     runRequests(workload::probeTables);
   }
 

@@ -35,7 +35,11 @@ class SimulationTest {
             "transaction aborted: LABEL_TAKEN",
             "load: OUTCOME_UNKNOWN",
             "load: COMMITTED",
-            "second phase: VISIBLE");
+            "second phase: VISIBLE",
+            "second phase: every copy lost",
+            "query: key overwritten",
+            "admin request: HOLD_COMMITS_TABLE_ID",
+            "feature level: raised with data");
   }
 
   @ParameterizedTest

@@ -2,10 +2,13 @@ package io.yardmaster.simulator.check;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
@@ -88,6 +91,7 @@ final class JournalChecker {
           "Replay threw on %s: %s",
           record,
           outcome);
+      checkFeatureLevel(before, record);
       checkVisibleVersions(before);
       if (outcome.getErrorCode().isEmpty()) {
         checkAcceptedRecord(before, record, outcome);
@@ -112,10 +116,51 @@ final class JournalChecker {
       case COMMIT, COMMIT_PRECOMMITTED, ABORT ->
           checkDecision(before, record, outcome.getTransaction());
       case DISCARD_LOST_ROWS_TXN_ID -> discardedTxnIds.add(record.getDiscardLostRowsTxnId());
+      case COMMAND -> checkRecycledPrecommits(before);
+      case RAISE_FEATURE_LEVEL ->
+          scheduler.incrementCounter(
+              before.partitions().isEmpty()
+                  ? "feature level: raised without data"
+                  : "feature level: raised with data");
       case VISIBLE -> checkAtomicVisibility(record.getVisible().getTxnId());
       case REPLICA_CHANGE -> checkReplicaChange(before, record.getReplicaChange());
       default -> {}
     }
+  }
+
+  private void checkFeatureLevel(MetadataImage before, JournalRecord record) {
+    boolean needsLevelTwo =
+        record.getKindCase().getNumber() > JournalRecord.RAISE_FEATURE_LEVEL_FIELD_NUMBER
+            || record.getReplicaChange().getStagedRowsetsCount() > 0;
+    scheduler.checkRule(
+        !needsLevelTwo || before.featureLevel() > FeatureLevel.LOWEST,
+        Rule.S14,
+        "%s was journaled at feature level 1",
+        record);
+  }
+
+  private void checkRecycledPrecommits(MetadataImage before) {
+    if (!before.supports(Feature.DROP_REFUSES_PRECOMMIT)) {
+      return;
+    }
+    UnfinishedWrite.indexByPartition(image)
+        .forEach(
+            (partitionId, write) -> {
+              Partition partition = image.partitions().get(partitionId);
+              boolean wasRecycled =
+                  partition != null && isLive(before, partition) && !isLive(image, partition);
+              scheduler.checkRule(
+                  !(wasRecycled && write.isPrecommitted()),
+                  Rule.S5,
+                  "partitionId=%d was dropped without FORCE under the pre-committed txnId=%d",
+                  partitionId,
+                  write.txnId());
+            });
+  }
+
+  private static boolean isLive(MetadataImage image, Partition partition) {
+    return image.catalog().findTable(partition.tableId()).isPresent()
+        && !image.catalog().recycleBin().containsKey(partition.id());
   }
 
   private void checkDecision(MetadataImage before, JournalRecord record, TransactionStatus status) {
@@ -172,9 +217,7 @@ final class JournalChecker {
     for (PartitionWrite write : commit.getPartitionsList()) {
       Partition partition = before.getPartition(write.getPartitionId());
       scheduler.checkRule(
-          partition.created()
-              && before.catalog().findTable(partition.tableId()).isPresent()
-              && !before.catalog().recycleBin().containsKey(partition.id()),
+          partition.created() && isLive(before, partition),
           Rule.S4,
           "txnId=%d committed into the dropped or uncreated partitionId=%d",
           txnId,

@@ -7,14 +7,17 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.node.ReplicaModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds what is not yet repaired, by looking into the disks and not by asking the master. */
 public record ClusterInspector(SimulatedCluster cluster) {
@@ -37,6 +40,64 @@ public record ClusterInspector(SimulatedCluster cluster) {
               "%s of partitionId=%d has intact voters at versions %s, expected %d"
                   .formatted(tablet, partition.id(), versions, version));
         }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Describes a tablet with too few intact copies of its committed version, whether or not a move
+   * is under way.
+   */
+  public Optional<String> findUnderReplicatedTablet() {
+    for (Partition partition : cluster.getCommittedImage().partitions().values()) {
+      for (Tablet tablet : partition.layout().getTablets()) {
+        if (listIntactVoters(tablet).stream()
+                .filter(replica -> replica.getContiguousVersion() >= partition.committedVersion())
+                .count()
+            < Scenario.REPLICATION_FACTOR) {
+          return Optional.of(
+              "%s lacks a copy of version=%d".formatted(tablet, partition.committedVersion()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the lowest number of voters that have staged {@code txnId}, over all its tablets. */
+  public long countStagedCopies(long txnId) {
+    MetadataImage image = cluster.getCommittedImage();
+    return image
+        .unfinishedTransactions()
+        .getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance())
+        .getStatus()
+        .getPartitionsList()
+        .stream()
+        .flatMap(write -> Stream.ofNullable(image.partitions().get(write.getPartitionId())))
+        .flatMap(partition -> partition.layout().getTablets().stream())
+        .mapToLong(
+            tablet ->
+                listIntactVoters(tablet).stream()
+                    .filter(replica -> replica.getStagedTxnIds().contains(txnId))
+                    .count())
+        .min()
+        .orElse(Scenario.REPLICATION_FACTOR);
+  }
+
+  /**
+   * Describes a pre-commit that lacks a copy without a pending tablet, or all copies without an
+   * alert.
+   */
+  public Optional<String> findUnreportedPrecommit() {
+    RepairStatus repair =
+        cluster.getMaster().getServices().context().health().getStatus().getRepair();
+    for (long txnId : cluster.getCommittedImage().unfinishedTransactions().keySet()) {
+      long copyCount = countStagedCopies(txnId);
+      if ((copyCount < Scenario.REPLICATION_FACTOR && repair.getPendingTabletCount() == 0)
+          || (copyCount == 0 && repair.getAlertsCount() == 0)) {
+        return Optional.of(
+            "txnId=%d has copyCount=%d, which the repair status does not show"
+                .formatted(txnId, copyCount));
       }
     }
     return Optional.empty();
@@ -107,6 +168,10 @@ public record ClusterInspector(SimulatedCluster cluster) {
       RepairStatus repair = context.health().getStatus().getRepair();
       if (!context.metadata().getImage().equals(cluster.getCommittedImage())) {
         return Optional.of("the image of %s differs from the journal's".formatted(coordinator));
+      }
+      Map<String, Long> reservations = coordinator.getServices().loads().getReservations();
+      if (reservations.values().stream().anyMatch(amount -> amount != 0)) {
+        return Optional.of("%s still has reservations=%s".formatted(coordinator, reservations));
       }
       if (repair.getPendingTabletCount() > 0 || repair.getAlertsCount() > 0) {
         return Optional.of("the repair status is " + repair);

@@ -3,6 +3,7 @@ package io.yardmaster.simulator.cluster;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.time.Duration;
@@ -47,6 +48,10 @@ public record Scenario(
             scheduler.drawElement(List.of(20, 1_000, 1_000))),
         // Timeouts of minutes or days are shortened, so that they expire within a run.
         Settings.DEFAULTS
+            .with(
+                MasterSettings.BOOTSTRAP_FEATURE_LEVEL,
+                String.valueOf(
+                    scheduler.getRandom().nextInt(FeatureLevel.LOWEST, FeatureLevel.HIGHEST + 1)))
             .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, drawTimeout(scheduler))
             .with(MasterSettings.RECYCLE_BIN_RETENTION, drawTimeout(scheduler))
             .with(MasterSettings.ID_BLOCK_TIMEOUT, drawTimeout(scheduler))

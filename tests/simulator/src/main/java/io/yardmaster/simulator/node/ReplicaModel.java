@@ -2,18 +2,25 @@ package io.yardmaster.simulator.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.ReplicaDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Schema;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,7 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of a DUPLICATE table. It stores batches as they arrive, and never decodes them. */
+/** One replica of a DUPLICATE or UNIQUE table. It stores batches as they arrive. */
 public final class ReplicaModel {
   private final ReplicaDefinition definition;
   private final NavigableMap<Long, Rowset> liveRowsets = new TreeMap<>();
@@ -77,7 +84,30 @@ public final class ReplicaModel {
 
   /** Returns the contents at {@code version}, if that is readable. */
   public Optional<List<ColumnBatch>> readVersion(long version) {
-    return findTiling(1, version).map(Rowset::concatenateBatches);
+    Optional<List<ColumnBatch>> batches = findTiling(1, version).map(Rowset::concatenateBatches);
+    return definition.getSchema().getKeyModel() == KeyModel.UNIQUE
+        ? batches.map(this::keepLastRowOfEachKey)
+        : batches;
+  }
+
+  /** R4, for writes of all columns without a delete marker or a sequence column. */
+  private List<ColumnBatch> keepLastRowOfEachKey(List<ColumnBatch> batches) {
+    Schema schema = definition.getSchema();
+    List<DataType> types = schema.getColumnsList().stream().map(Column::getType).toList();
+    Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
+    for (ColumnBatch encoded : batches) {
+      Batch batch = BatchCodec.decode(encoded, types);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        List<Object> values = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+          values.add(requireNonNull(batch.getColumn(column).getObject(row)));
+        }
+        rowsByKey.put(values.subList(0, schema.getKeyColumnCount()), values);
+      }
+    }
+    BatchBuilder merged = new BatchBuilder(types);
+    rowsByKey.values().forEach(values -> merged.appendValues(values.toArray()));
+    return rowsByKey.isEmpty() ? List.of() : List.of(BatchCodec.encode(merged.build()));
   }
 
   /** W1, W2 and W4. {@code spaceStatus} is the refusal of a node that is out of space, or OK. */

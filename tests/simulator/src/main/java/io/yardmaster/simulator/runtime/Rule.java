@@ -15,6 +15,8 @@ public enum Rule {
   S8,
   S9,
   S10,
+  S14,
+  UPSERT_ORDER,
   REPLAY,
   CONVERGENCE,
   NO_EXCEPTION

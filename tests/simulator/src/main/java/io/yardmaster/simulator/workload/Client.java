@@ -1,6 +1,7 @@
 package io.yardmaster.simulator.workload;
 
 import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Sends requests to coordinators, and knows which of them are unanswered. */
 final class Client {
@@ -72,6 +74,25 @@ final class Client {
                         onFailure.accept(checkFailure(YardmasterException.from(failure)));
                       }
                     }));
+  }
+
+  /**
+   * Does not wait for the reply: the coordinator repeats a lost admin request only after minutes.
+   */
+  void sendAdminRequest(Function<MetadataImage, AdminRequest.Builder> createRequest) {
+    sendRequest(
+        "admin request",
+        (services, image) -> {
+          AdminRequest request = createRequest.apply(image).build();
+          services
+              .context()
+              .master()
+              .executeAdminRequest(request)
+              .thenRun(() -> scheduler.incrementCounter("admin request: " + request.getKindCase()));
+          return CompletableFuture.completedFuture(request);
+        },
+        _ -> {},
+        _ -> {});
   }
 
   /** Describes a request that a living coordinator has not answered. */

@@ -21,12 +21,13 @@ final class ClientHistory {
   private final Scheduler scheduler;
   private final List<LabeledLoad> loads = new ArrayList<>();
   private final List<Row> rows = new ArrayList<>();
+  private final UpsertHistory upserts;
 
   /** Orders acknowledgments and query starts, also within one instant of virtual time. */
   private long logicalTime;
 
   /** A row's value is its index in {@link #rows}. */
-  private record Row(Attempt attempt, long partitionId) {}
+  private record Row(Attempt attempt, long partitionId, boolean hasSharedKey) {}
 
   /** All requests with one label. */
   static final class LabeledLoad {
@@ -51,10 +52,16 @@ final class ClientHistory {
   static final class Attempt {
     final LabeledLoad load;
     private final List<Long> rowPartitionIds = new ArrayList<>();
+    private final long startTime;
     private boolean refused;
 
-    private Attempt(LabeledLoad load) {
+    private Attempt(LabeledLoad load, long startTime) {
       this.load = load;
+      this.startTime = startTime;
+    }
+
+    boolean wasVisibleBefore(Attempt other) {
+      return load.visibleSince < other.startTime;
     }
 
     private int countRowsIn(Set<Long> partitionIds) {
@@ -73,6 +80,7 @@ final class ClientHistory {
 
   ClientHistory(Scheduler scheduler) {
     this.scheduler = scheduler;
+    upserts = new UpsertHistory(scheduler);
   }
 
   LabeledLoad addLoad(boolean twoPhase) {
@@ -81,14 +89,24 @@ final class ClientHistory {
   }
 
   Attempt addAttempt(LabeledLoad load) {
-    load.attempts.add(new Attempt(load));
+    load.attempts.add(new Attempt(load, logicalTime++));
     return load.attempts.getLast();
   }
 
   /** Returns the unique value of a new row. */
   long addRow(Attempt attempt, long partitionId) {
     attempt.rowPartitionIds.add(partitionId);
-    rows.add(new Row(attempt, partitionId));
+    rows.add(new Row(attempt, partitionId, /* hasSharedKey= */ false));
+    return rows.size() - 1L;
+  }
+
+  /**
+   * Like {@link #addRow}, for a key that other loads write too. The attempt needs a row of its own
+   * in that partition.
+   */
+  long addUpsert(Attempt attempt, UpsertHistory.Key key) {
+    upserts.recordWrite(attempt, key, rows.size());
+    rows.add(new Row(attempt, key.partitionId(), /* hasSharedKey= */ true));
     return rows.size() - 1L;
   }
 
@@ -146,6 +164,7 @@ final class ClientHistory {
   /** Checks the {@code values} that a query read from {@code partitionIds}. */
   void checkQuery(long startTime, Set<Long> partitionIds, long[] values) {
     BitSet seenRows = new BitSet();
+    List<Long> sharedKeyValues = new ArrayList<>();
     Multiset<Attempt> rowCounts = LinkedHashMultiset.create();
     for (long value : values) {
       int index = Math.toIntExact(value);
@@ -156,8 +175,13 @@ final class ClientHistory {
           "A row of %s is duplicated or misplaced",
           row.attempt());
       seenRows.set(index);
-      rowCounts.add(row.attempt());
+      if (row.hasSharedKey()) {
+        sharedKeyValues.add(value);
+      } else {
+        rowCounts.add(row.attempt());
+      }
     }
+    upserts.checkValues(partitionIds, rowCounts.elementSet(), sharedKeyValues);
     for (Attempt attempt : rowCounts.elementSet()) {
       scheduler.checkRule(
           rowCounts.count(attempt) == attempt.countRowsIn(partitionIds),

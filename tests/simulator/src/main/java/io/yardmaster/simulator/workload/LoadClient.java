@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -13,7 +14,9 @@ import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.PartitionVersion;
+import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.workload.ClientHistory.Attempt;
 import io.yardmaster.simulator.workload.ClientHistory.LabeledLoad;
@@ -27,7 +30,10 @@ record LoadClient(
     Scheduler scheduler, Client client, ClientHistory history, Duration precommitTimeout) {
   private static final String USER = "root";
   private static final int MAX_ROW_COUNT = 5;
+  private static final int SHARED_KEY_COUNT = 2;
   private static final double STREAMING_SHARE = 0.1;
+
+  record Precommit(LabeledLoad load, long txnId) {}
 
   /** Sends a new label once or several times, whatever the replies, as senders with timeouts do. */
   void sendRandomLoad(String tableName) {
@@ -37,7 +43,17 @@ record LoadClient(
         () ->
             sendAttempt(
                 load, tableName, conditional, scheduler.drawBoolean(STREAMING_SHARE), _ -> {});
-    attempt.run();
+    if (conditional && scheduler.drawBoolean(0.5)) {
+      // Like an UPDATE that has lost to other commits.
+      client.sendAdminRequest(
+          image ->
+              AdminRequest.newBuilder()
+                  .setHoldCommitsTableId(
+                      image.catalog().getTable(Tables.DATABASE, tableName).id()));
+      scheduler.schedule(scheduler.drawDuration(1, 3_000), attempt);
+    } else {
+      attempt.run();
+    }
     while (scheduler.drawBoolean(0.3)) {
       scheduler.schedule(scheduler.drawDuration(0.1, 3_000), attempt);
     }
@@ -51,6 +67,43 @@ record LoadClient(
         /* conditional= */ false,
         /* streaming= */ false,
         callback);
+  }
+
+  /** Sends a two-phase load that does not expire, and reports it if it was pre-committed. */
+  void sendPrecommit(String tableName, Consumer<Precommit> callback) {
+    Attempt attempt = history.addAttempt(history.addLoad(/* twoPhase= */ true));
+    client.sendRequest(
+        attempt,
+        (services, image) ->
+            runLoad(
+                services.loads(),
+                LoadRequest.builder(image.catalog().getTable(Tables.DATABASE, tableName), USER)
+                    .setLabel(attempt.load.label)
+                    .setTwoPhase(true)
+                    .setMinPrecommitTimeout(Duration.ofDays(1))
+                    .build(),
+                attempt),
+        result -> callback.accept(new Precommit(attempt.load, result.txnId())),
+        _ -> {});
+  }
+
+  /** Commits, and aborts instead if the commit is refused, which requires {@code isLost}. */
+  void finishPrecommit(Precommit precommit, boolean isLost) {
+    sendSecondPhase(
+        precommit,
+        /* commit= */ true,
+        result -> {
+          scheduler.checkRule(
+              result.success() || isLost,
+              Rule.S5,
+              "The commit of txnId=%d failed although each tablet has a copy: %s",
+              precommit.txnId(),
+              result);
+          if (!result.success()) {
+            scheduler.incrementCounter("second phase: every copy lost");
+            sendSecondPhase(precommit, /* commit= */ false, _ -> {});
+          }
+        });
   }
 
   private void sendAttempt(
@@ -105,7 +158,14 @@ record LoadClient(
         remaining >= 0;
         remaining--) {
       PartitionIndex.Entry partition = scheduler.drawElement(table.partitions().getEntries());
-      rows.appendValues(Tables.getKey(partition), history.addRow(attempt, partition.id()));
+      long value = history.addRow(attempt, partition.id());
+      rows.appendValues(Tables.getKey(partition), value, value);
+      if (table.definition().getKeyModel() == KeyModel.UNIQUE && scheduler.drawBoolean(0.5)) {
+        UpsertHistory.Key key =
+            new UpsertHistory.Key(
+                partition.id(), scheduler.getRandom().nextLong(-SHARED_KEY_COUNT, 0));
+        rows.appendValues(Tables.getKey(partition), key.rowKey(), history.addUpsert(attempt, key));
+      }
     }
     return rows.build();
   }
@@ -124,18 +184,25 @@ record LoadClient(
     // Sometimes there is no second phase, and sometimes a commit races with an abort.
     while (result.state() == TransactionState.PRECOMMITTED && scheduler.drawBoolean(0.6)) {
       scheduler.schedule(
-          scheduler.drawDuration(1, 3_000), () -> sendSecondPhase(attempt.load, result.txnId()));
+          scheduler.drawDuration(1, 3_000),
+          () ->
+              sendSecondPhase(
+                  new Precommit(attempt.load, result.txnId()),
+                  scheduler.drawBoolean(0.8),
+                  _ -> {}));
     }
   }
 
-  private void sendSecondPhase(LabeledLoad load, long txnId) {
-    boolean commit = scheduler.drawBoolean(0.8);
+  private void sendSecondPhase(
+      Precommit precommit, boolean commit, Consumer<TwoPhaseCommit.Result> callback) {
+    LabeledLoad load = precommit.load();
     history.recordSecondPhase(load, commit);
     client.sendRequest(
         (commit ? "commit of " : "abort of ") + load.label,
         (services, _) -> {
           TwoPhaseCommit secondPhase = new TwoPhaseCommit(services.context());
-          TransactionStatus status = services.context().metadata().getTransaction(txnId);
+          TransactionStatus status =
+              services.context().metadata().getTransaction(precommit.txnId());
           return commit
               ? secondPhase.commitTransaction(status)
               : secondPhase.abortTransaction(status, USER);
@@ -147,6 +214,7 @@ record LoadClient(
           } else if (result.state() == TransactionState.ABORTED) {
             history.checkPrecommitAbort(load, precommitTimeout);
           }
+          callback.accept(result);
         },
         _ -> {});
   }

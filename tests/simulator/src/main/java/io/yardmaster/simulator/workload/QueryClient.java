@@ -103,7 +103,8 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
               for (ColumnBatch encoded : batches) {
                 Batch batch = BatchCodec.decode(encoded, Tables.TYPES);
                 for (int row = 0; row < batch.getRowCount(); row++) {
-                  values.add((Long) requireNonNull(batch.getColumn(1).getObject(row)));
+                  values.add(
+                      (Long) requireNonNull(batch.getColumn(Tables.VALUE_COLUMN).getObject(row)));
                 }
               }
               return batches.isEmpty()

@@ -38,9 +38,7 @@ final class StreamingLoad {
     this.scheduler = scheduler;
     this.request = request;
     clientLoop = services.clientLoop();
-    TransactionContext context =
-        new TransactionContext(
-            services.context(), services.process().createEventLoop(), (_, _, _) -> {});
+    TransactionContext context = services.loads().getTransactionContext();
     WriteSchema schema = WriteSchema.ofAllColumns(request.table());
     transaction = new StreamingTransaction(context, schema, request.commitOptions());
     buffer = new RowBuffer(schema);

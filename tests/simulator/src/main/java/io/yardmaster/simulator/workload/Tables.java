@@ -16,22 +16,24 @@ import io.yardmaster.protocol.Literal;
 import io.yardmaster.simulator.cluster.Scenario;
 import java.util.List;
 
-/** The simulated tables: a partition key and a unique value, which also selects the bucket. */
+/** The simulated tables: a partition key, a row key that selects the bucket, and a unique value. */
 final class Tables {
   static final String DATABASE = "simulation";
   static final int PARTITION_KEY_COUNT = 3;
-  static final List<DataType> TYPES = List.of(Types.BIGINT, Types.BIGINT);
+  static final int VALUE_COLUMN = 2;
+  static final List<DataType> TYPES = List.of(Types.BIGINT, Types.BIGINT, Types.BIGINT);
 
   private Tables() {}
 
-  static Command.CreateTable.Builder defineTable(String name, int bucketCount) {
+  static Command.CreateTable.Builder defineTable(String name, KeyModel keyModel, int bucketCount) {
     TableDefinition.Builder definition =
         TableDefinition.newBuilder()
-            .setKeyModel(KeyModel.DUPLICATE)
+            .setKeyModel(keyModel)
             .addColumns(defineColumn(0, "partition_key"))
-            .addColumns(defineColumn(1, "value"))
-            .setKeyColumnCount(1)
-            .setNextColumnId(2)
+            .addColumns(defineColumn(1, "row_key"))
+            .addColumns(defineColumn(VALUE_COLUMN, "value"))
+            .setKeyColumnCount(2)
+            .setNextColumnId(3)
             .setPartitioning(
                 Partitioning.newBuilder().setKind(Partitioning.Kind.RANGE).addColumnIds(0))
             .setDistribution(Distribution.newBuilder().addColumnIds(1).setBucketCount(bucketCount))

@@ -1,12 +1,15 @@
 package io.yardmaster.simulator.workload;
 
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
@@ -14,8 +17,10 @@ import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,6 +36,7 @@ public final class Workload {
   private final LoadClient loads;
   private final QueryClient queries;
   private final List<String> tableNames;
+  private final List<LoadClient.Precommit> precommits = new ArrayList<>();
   private EventLoop.Cancellable nextRequest = () -> {};
 
   private enum CommandKind {
@@ -99,6 +105,22 @@ public final class Workload {
     return client.findUnansweredRequest();
   }
 
+  public void raiseFeatureLevel() {
+    client.sendAdminRequest(_ -> AdminRequest.newBuilder().setFeatureLevel(FeatureLevel.HIGHEST));
+  }
+
+  /** Pre-commits one load into each table, which stays so until {@link #finishPrecommits}. */
+  public void precommitLoads() {
+    tableNames.forEach(name -> loads.sendPrecommit(name, precommits::add));
+  }
+
+  /** {@code isLost} tells by txn_id whether a tablet has no copy of a load. */
+  public void finishPrecommits(LongPredicate isLost) {
+    precommits.forEach(
+        precommit -> loads.finishPrecommit(precommit, isLost.test(precommit.txnId())));
+    precommits.clear();
+  }
+
   /** Loads and then reads each table. A repaired, idle cluster may refuse neither. */
   public void probeTables() {
     for (String name : tableNames) {
@@ -150,7 +172,10 @@ public final class Workload {
     switch (kind) {
       case CREATE_TABLE ->
           command.setCreateTable(
-              Tables.defineTable(tableName, scheduler.getRandom().nextInt(MAX_BUCKET_COUNT) + 1));
+              Tables.defineTable(
+                  tableName,
+                  scheduler.drawElement(List.of(KeyModel.DUPLICATE, KeyModel.UNIQUE)),
+                  scheduler.getRandom().nextInt(MAX_BUCKET_COUNT) + 1));
       case DROP_TABLE -> command.getDropTableBuilder().setTableId(tableId).setForce(force);
       case RECOVER_TABLE ->
           command

@@ -18,6 +18,7 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
@@ -62,7 +63,8 @@ abstract class ScriptedFixture {
         Command.newBuilder()
             .setCreateDatabase(Command.CreateDatabase.newBuilder().setName(Tables.DATABASE)));
     executeCommand(
-        Command.newBuilder().setCreateTable(Tables.defineTable(TABLE, 1).removePartitions(1)));
+        Command.newBuilder()
+            .setCreateTable(Tables.defineTable(TABLE, KeyModel.DUPLICATE, 1).removePartitions(1)));
     assertLoadBecomesVisible();
   }
 
@@ -82,7 +84,7 @@ abstract class ScriptedFixture {
             .setTwoPhase(twoPhase)
             .build();
     BatchBuilder rows = new BatchBuilder(Tables.TYPES);
-    rows.appendValues(0L, scheduler.nanoTime());
+    rows.appendValues(0L, 0L, scheduler.nanoTime());
     try (Load load = services.loads().beginLoad(request)) {
       load.appendRows(rows.build());
       return load.commit();
