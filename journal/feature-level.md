@@ -27,3 +27,14 @@ simply be raised either. Nearly every fix after 0.1.0 needs a new field or a new
   Commits are not tried first: they carry no user-defined structure, and they are the hot path.
 - **The member check runs twice,** on the statement's coordinator and on the master. A master of 0.1.0 would answer the unknown
   request with a misleading error.
+- **A joining member is checked too.** The first version relied on 0.1.0 halting at the first entry of format 2. But Raft adds a
+  voter that has *stored* the log, replayed or not, so a single voter that added an old one could lose its majority. Members now
+  state their highest format version, and the master refuses before it changes the membership.
+- **A removed setting stays an error.** Ignoring it would silently drop a limit that the operator chose. The first upgraded
+  coordinator refuses to start and points to the changelog, while the others keep serving.
+
+## The upgrade test
+
+`RollingUpgradeTest` runs the jars of 0.1.0 beside the current classes: two upgrades, one rollback, the rest, then level 2. Every
+member is master once in each mixed state, and snapshots are written every 30 entries, so each release reads the other's. It takes
+about two minutes on an 8-core VM.

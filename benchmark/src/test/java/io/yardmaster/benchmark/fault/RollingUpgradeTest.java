@@ -106,6 +106,14 @@ class RollingUpgradeTest {
       assertThat(droppedTable.selectIds(reader)).containsExactly(7L);
     }
     assertPreviousReleaseStops(voters.getLast());
+    Polling.requireWithin(
+        TIMEOUT,
+        "equal metadata digests",
+        () -> {
+          List<String> digests = selectFrontendColumn("MetadataDigest");
+          return digests.stream()
+              .allMatch(digest -> digest != null && digest.equals(digests.getFirst()));
+        });
     TrafficResult result = loaded.verifyPromises();
     assertThat(result.loads().getErrorKinds()).isEmpty();
     assertThat(result.queries().getErrorKinds()).isEmpty();

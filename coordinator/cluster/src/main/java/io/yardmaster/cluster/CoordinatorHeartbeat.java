@@ -38,6 +38,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final MetadataView metadata;
   private final StorageClient storageClient;
   private final BooleanSupplier isServing;
+  private final MetadataDigester digester;
   private final EventLoop loop;
   private volatile View view;
   private volatile boolean reachesDeadNodes;
@@ -48,9 +49,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
       MasterChannel channel,
       LocalMetadataView metadata,
       StorageClient storageClient,
+      MetadataDigester digester,
       BooleanSupplier isServing) {
     this.isServing = isServing;
     this.channel = channel;
+    this.digester = digester;
     this.metadata = metadata;
     this.storageClient = storageClient;
     journal = metadata.journal();
@@ -97,14 +100,14 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   }
 
   private void sendHeartbeat() {
-    CoordinatorStatus request =
+    CoordinatorStatus.Builder request =
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
             .setReachesDeadNodes(reachesDeadNodes)
-            .setServing(isServing.getAsBoolean())
-            .build();
+            .setServing(isServing.getAsBoolean());
+    digester.pollDigest().ifPresent(request::setDigest);
     channel
-        .call(MasterMethods.HEARTBEAT, request, TIMEOUT, TIMEOUT)
+        .call(MasterMethods.HEARTBEAT, request.build(), TIMEOUT, TIMEOUT)
         .thenAcceptAsync(this::updateView, loop)
         .whenComplete((_, _) -> loop.schedule(INTERVAL, this::sendHeartbeat));
   }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +24,8 @@ import java.util.function.Predicate;
 
 /** Applies the journal to this coordinator's image and history store. */
 public final class MetadataStateMachine implements JournalStateMachine<AppliedEntry> {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(30);
+
   private record Waiter(
       Predicate<MetadataImage> condition, CompletableFuture<MetadataImage> future) {
     boolean completeIfSatisfied(MetadataImage image) {
@@ -37,6 +40,8 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private final KeyValueStore store;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
+  private volatile MetadataImage sampledImage = MetadataImage.EMPTY;
+  private long sampledIntervalNumber;
 
   public MetadataStateMachine(KeyValueStore store) {
     this.store = store;
@@ -44,6 +49,14 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   public MetadataImage getImage() {
     return image;
+  }
+
+  /**
+   * Returns the image after the first entry of the latest {@link #SAMPLE_INTERVAL}. Entries carry
+   * the master's time, so all members sample the same journal indexes.
+   */
+  MetadataImage getSampledImage() {
+    return sampledImage;
   }
 
   /**
@@ -67,8 +80,13 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   @Override
   public AppliedEntry apply(long index, long term, ByteBuffer entry) {
     try {
-      AppliedEntry applied =
-          JournalReplay.applyEntry(image, store, index, term, JournalEntry.parseFrom(entry));
+      JournalEntry parsedEntry = JournalEntry.parseFrom(entry);
+      AppliedEntry applied = JournalReplay.applyEntry(image, store, index, term, parsedEntry);
+      long intervalNumber = parsedEntry.getTimeMillis() / SAMPLE_INTERVAL.toMillis();
+      if (intervalNumber != sampledIntervalNumber) {
+        sampledIntervalNumber = intervalNumber;
+        sampledImage = applied.image();
+      }
       publishImage(applied.image());
       return applied;
     } catch (InvalidProtocolBufferException e) {

@@ -12,6 +12,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -103,7 +104,14 @@ final class FakeMaster implements MasterClient, MetadataView {
       Collections.shuffle(nodeIds, random);
       Partition partition =
           new Partition(
-              nextId++, tableId, definition, createLayout(bucketCount, nodeIds), true, 1, 1, 0);
+              nextId++,
+              tableId,
+              definition,
+              createLayout(bucketCount, nodeIds),
+              true,
+              1,
+              1,
+              PartitionStatistics.EMPTY);
       partitions = partitions.plus(partition.id(), partition);
       index = index.plus(new PartitionIndex.Entry(partition.id(), definition));
     }
@@ -212,7 +220,10 @@ final class FakeMaster implements MasterClient, MetadataView {
       status.addPartitions(write.toBuilder().setVersion(partition.committedVersion()));
       partitions =
           partitions.plus(
-              partition.id(), publishes ? partition.withNextVersionVisible(0) : partition);
+              partition.id(),
+              publishes
+                  ? partition.withNextVersionVisible(PartitionStatistics.ofRowCount(0))
+                  : partition);
     }
     return Outcome.newBuilder().setTransaction(status).build();
   }

@@ -10,6 +10,7 @@ import io.yardmaster.cluster.ExportService;
 import io.yardmaster.cluster.LocalMetadataView;
 import io.yardmaster.cluster.MasterChannel;
 import io.yardmaster.cluster.MasterMethods;
+import io.yardmaster.cluster.MetadataDigester;
 import io.yardmaster.cluster.RemoteMasterClient;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -81,9 +82,11 @@ public final class Master implements LeadershipListener {
     LocalMetadataView metadata = new LocalMetadataView(environment.stateMachine(), journal, loop);
     new ExportService(metadata, environment.backgroundExecutor())
         .register(environment.peerServer());
+    MetadataDigester digester =
+        new MetadataDigester(environment.stateMachine(), environment.backgroundExecutor());
     CoordinatorHeartbeat heartbeat =
         new CoordinatorHeartbeat(
-            settings, channel, metadata, environment.storageClient(), isServing);
+            settings, channel, metadata, environment.storageClient(), digester, isServing);
     heartbeat.start();
     RemoteMasterClient client =
         new RemoteMasterClient(

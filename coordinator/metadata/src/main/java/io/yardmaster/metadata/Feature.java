@@ -32,7 +32,13 @@ public enum Feature {
   TRUNCATE_KEEPS_UNUSED(2),
 
   /** A defect during replay stops the member. Below this level, it is the record's rejection. */
-  STOP_ON_REPLAY_DEFECT(2);
+  STOP_ON_REPLAY_DEFECT(2),
+
+  /** The record {@code PartitionSizes}, and each partition's update time. */
+  PARTITION_STATISTICS(2),
+
+  /** The checksum of labels in the image, and the image's digest in heartbeats. */
+  METADATA_DIGEST(2);
 
   private final int level;
 

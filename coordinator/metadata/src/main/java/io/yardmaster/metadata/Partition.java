@@ -8,7 +8,6 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
  * @param created whether its replicas exist, so that it can take loads. Until then it is empty.
  * @param committedVersion the version of the last committed transaction
  * @param visibleVersion the version that queries read
- * @param rowCount the rows loaded up to {@code visibleVersion}, before replacement and deletion
  */
 public record Partition(
     long id,
@@ -18,7 +17,7 @@ public record Partition(
     boolean created,
     long committedVersion,
     long visibleVersion,
-    long rowCount) {
+    PartitionStatistics statistics) {
 
   /** The version of a new, empty replica (R1). */
   public static final long INITIAL_VERSION = 1;
@@ -28,27 +27,37 @@ public record Partition(
     return visibleVersion == INITIAL_VERSION;
   }
 
+  /** Returns about how many rows the partition stores. */
+  public long rowCount() {
+    return statistics.storedRowCount();
+  }
+
+  public Partition withStatistics(PartitionStatistics newStatistics) {
+    return new Partition(
+        id, tableId, definition, layout, created, committedVersion, visibleVersion, newStatistics);
+  }
+
   public Partition withDefinition(PartitionDefinition newDefinition) {
     return new Partition(
-        id, tableId, newDefinition, layout, created, committedVersion, visibleVersion, rowCount);
+        id, tableId, newDefinition, layout, created, committedVersion, visibleVersion, statistics);
   }
 
   public Partition withLayout(TabletLayout newLayout) {
     return new Partition(
-        id, tableId, definition, newLayout, created, committedVersion, visibleVersion, rowCount);
+        id, tableId, definition, newLayout, created, committedVersion, visibleVersion, statistics);
   }
 
   public Partition withReplicasCreated() {
     return new Partition(
-        id, tableId, definition, layout, true, committedVersion, visibleVersion, rowCount);
+        id, tableId, definition, layout, true, committedVersion, visibleVersion, statistics);
   }
 
   public Partition withNextVersionCommitted() {
     return new Partition(
-        id, tableId, definition, layout, created, committedVersion + 1, visibleVersion, rowCount);
+        id, tableId, definition, layout, created, committedVersion + 1, visibleVersion, statistics);
   }
 
-  public Partition withNextVersionVisible(long addedRowCount) {
+  public Partition withNextVersionVisible(PartitionStatistics load) {
     return new Partition(
         id,
         tableId,
@@ -57,6 +66,6 @@ public record Partition(
         created,
         committedVersion,
         visibleVersion + 1,
-        rowCount + addedRowCount);
+        statistics.plus(load));
   }
 }

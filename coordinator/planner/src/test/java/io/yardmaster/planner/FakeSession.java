@@ -7,6 +7,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -91,7 +92,14 @@ final class FakeSession implements PlanningContext {
         partitions.plus(
             id,
             new Partition(
-                id, id, PartitionDefinition.getDefaultInstance(), layout, true, 2, 2, rowCount));
+                id,
+                id,
+                PartitionDefinition.getDefaultInstance(),
+                layout,
+                true,
+                2,
+                2,
+                PartitionStatistics.ofRowCount(rowCount)));
   }
 
   void createView(String name, String query) {

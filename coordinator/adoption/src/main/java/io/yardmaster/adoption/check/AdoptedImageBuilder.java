@@ -13,6 +13,7 @@ import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
@@ -153,7 +154,7 @@ final class AdoptedImageBuilder {
         isCreated,
         partition.committedVersion(),
         partition.visibleVersion(),
-        rowCount);
+        PartitionStatistics.ofRowCount(rowCount));
   }
 
   private Replica demoteIfUnreached(Replica replica) {

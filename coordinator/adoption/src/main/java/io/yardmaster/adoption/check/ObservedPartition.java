@@ -133,7 +133,7 @@ public record ObservedPartition(
             partition.created(),
             version,
             version,
-            partition.rowCount());
+            partition.statistics());
     return new ObservedPartition(
         table, changed, usableReplicas, unplacedReplicas, storedReplicaCount);
   }

@@ -26,6 +26,7 @@ import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -191,7 +192,15 @@ final class ManifestDecoder {
     long version = checkId("visible_version", line.visibleVersion());
     partitions.put(
         line.id(),
-        new Partition(line.id(), table.id(), definition, layout, true, version, version, 0));
+        new Partition(
+            line.id(),
+            table.id(),
+            definition,
+            layout,
+            true,
+            version,
+            version,
+            PartitionStatistics.EMPTY));
     if (line.dropTimeMillis() == 0) {
       PartitionIndex index = table.partitions();
       Optional<String> conflictingName =

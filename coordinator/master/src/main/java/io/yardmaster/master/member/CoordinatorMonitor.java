@@ -2,6 +2,7 @@ package io.yardmaster.master.member;
 
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.cluster.proto.MetadataDigest;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -61,6 +62,23 @@ public final class CoordinatorMonitor {
 
   public void recordHeartbeat(CoordinatorStatus status) {
     heartbeats.put(status.getRpcAddress(), new Heartbeat(status, term.nanoTime()));
+    if (status.hasDigest()) {
+      compareDigest(status.getRpcAddress(), status.getDigest());
+    }
+  }
+
+  private void compareDigest(String address, MetadataDigest digest) {
+    MetadataDigest ownDigest = getStatus(ownAddress).getDigest();
+    String alertKey = "digest " + address;
+    if (digest.equals(ownDigest)) {
+      term.clearAlert(alertKey);
+    } else if (digest.getJournalIndex() == ownDigest.getJournalIndex()) {
+      term.raiseAlert(
+          alertKey,
+          _ -> listStatuses().stream().anyMatch(member -> member.getRpcAddress().equals(address)),
+          "The metadata of coordinator %s differs from the master's at journalIndex=%d; compare MetadataDigest in SHOW FRONTENDS"
+              .formatted(address, digest.getJournalIndex()));
+    }
   }
 
   /** Lists the journal's members, voters first. */

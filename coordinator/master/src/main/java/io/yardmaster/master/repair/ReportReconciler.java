@@ -7,9 +7,12 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.PartitionSizes;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.GetReplicasRequest;
@@ -49,6 +52,9 @@ public final class ReportReconciler {
 
   /** Used only by the running comparison. */
   private final ReportComparator comparator = new ReportComparator();
+
+  /** Used only by the running comparison. */
+  private final PartitionSizeMeter sizeMeter = new PartitionSizeMeter();
 
   private boolean isComparing;
 
@@ -110,6 +116,7 @@ public final class ReportReconciler {
                 .map(
                     replicas -> {
                       replicaCounter.increment(replicas.size());
+                      recordSizes(image, replicas);
                       return comparator.compareReport(image, nodeId, replicas);
                     });
     term.computeInBackground(
@@ -119,6 +126,17 @@ public final class ReportReconciler {
           compareNextReport();
           differences.ifPresent(found -> reconcileNode(nodeId, found));
         });
+  }
+
+  /** Runs off the loop. */
+  private void recordSizes(MetadataImage image, List<ReplicaInfo> replicas) {
+    if (image.supports(Feature.PARTITION_STATISTICS)) {
+      PartitionSizes sizes = sizeMeter.addReport(image, replicas);
+      if (sizes.getSizesCount() > 0) {
+        term.execute(
+            () -> term.propose(JournalRecord.newBuilder().setPartitionSizes(sizes), _ -> {}));
+      }
+    }
   }
 
   private void reconcileNode(long nodeId, ReportDifferences differences) {

@@ -6,6 +6,7 @@ import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
@@ -134,7 +135,8 @@ class RebalancerTest {
               partition.id(),
               partition
                   .withNextVersionCommitted()
-                  .withNextVersionVisible(getRowCount.applyAsLong(partition.id())));
+                  .withNextVersionVisible(
+                      PartitionStatistics.ofRowCount(getRowCount.applyAsLong(partition.id()))));
     }
     return createImage(image.nodes(), partitions);
   }
@@ -214,7 +216,14 @@ class RebalancerTest {
           partitions.plus(
               id,
               new Partition(
-                  id, 0, PartitionDefinition.getDefaultInstance(), layout, true, 1, 1, 0));
+                  id,
+                  0,
+                  PartitionDefinition.getDefaultInstance(),
+                  layout,
+                  true,
+                  1,
+                  1,
+                  PartitionStatistics.EMPTY));
     }
     return createImage(nodes, partitions);
   }

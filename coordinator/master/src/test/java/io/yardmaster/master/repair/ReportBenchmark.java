@@ -43,6 +43,7 @@ final class ReportBenchmark {
 
   private static void measureReports(MetadataImage image) throws IOException {
     Map<Long, ByteString> reportsByNode = new TreeMap<>();
+    List<List<ReplicaInfo>> decodedReports = new ArrayList<>();
     int replicaCount = 0;
     for (long nodeId = 1; nodeId <= REPORT_COUNT; nodeId++) {
       ReportTabletsRequest.Builder report = SyntheticJournal.createReport(image, nodeId);
@@ -50,6 +51,7 @@ final class ReportBenchmark {
       // Nodes list their replicas in hash order.
       List<ReplicaInfo> replicas = new ArrayList<>(report.getReplicasList());
       Collections.shuffle(replicas, new SplittableRandom(nodeId));
+      decodedReports.add(replicas);
       report.clearReplicas().addAllReplicas(replicas);
       reportsByNode.put(nodeId, report.build().toByteString());
       replicaCount += report.getReplicasCount();
@@ -61,6 +63,13 @@ final class ReportBenchmark {
       System.out.printf(
           "%d reports with %d replicas: %s, %.1f ms of CPU per 10,000 replicas%n",
           REPORT_COUNT, replicaCount, cost, cost.cpuMillis() * 10_000 / replicaCount);
+    }
+    PartitionSizeMeter meter = new PartitionSizeMeter();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      System.out.printf(
+          "partition sizes: %s%n",
+          Cost.measureAction(
+              () -> decodedReports.forEach(replicas -> meter.addReport(image, replicas))));
     }
   }
 

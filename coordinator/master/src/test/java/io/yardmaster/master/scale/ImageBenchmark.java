@@ -3,6 +3,7 @@ package io.yardmaster.master.scale;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal.ClusterSize;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,11 +29,12 @@ final class ImageBenchmark {
       for (int round = 0; round < ROUND_COUNT; round++) {
         Path snapshot = Files.createTempDirectory(directory, "snapshot");
         System.out.printf(
-            "heap %.1f MB, write %s, file %.1f MB, load %s%n",
+            "heap %.1f MB, write %s, file %.1f MB, load %s, digest %s%n",
             Cost.measureHeapMegabytes() - emptyMegabytes,
             Cost.measureAction(() -> stateMachine.captureSnapshot().writeTo(snapshot)),
             Files.size(snapshot.resolve("image")) / 1e6,
-            Cost.measureAction(() -> stateMachine.loadSnapshot(snapshot)));
+            Cost.measureAction(() -> stateMachine.loadSnapshot(snapshot)),
+            Cost.measureAction(() -> ImageEncoder.hashImage(stateMachine.getImage())));
       }
     }
   }

@@ -109,7 +109,7 @@ public final class SyntheticJournal {
   }
 
   /** Applies the two entries of one load: its commit, and its visibility. */
-  void applyLoad(Partition partition, String label) {
+  public void applyLoad(Partition partition, String label) {
     MetadataImage image = stateMachine.getImage();
     Commit.Builder commit =
         Commit.newBuilder().setTxnId(nextTxnId++).setTableId(partition.tableId());

@@ -193,6 +193,13 @@ public record History(VersionedStore store, MetadataImage image) {
     }
   }
 
+  /**
+   * Hashes the current entry's label writes. Other values hold messages that releases may reword.
+   */
+  public long hashBufferedLabels() {
+    return store.hashBufferedWrites(LABEL_KEY);
+  }
+
   public Optional<Outcome> findCommandOutcome(ByteString requestId) {
     return store.find(createCommandKey(requestId), Outcome.parser());
   }

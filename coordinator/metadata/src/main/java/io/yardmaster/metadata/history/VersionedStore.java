@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.history;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -57,6 +58,15 @@ public final class VersionedStore {
       store.putAll(values);
       bufferedWrites.clear();
     }
+  }
+
+  /** Returns the sum of the hashes of the buffered writes whose key starts with {@code keyKind}. */
+  long hashBufferedWrites(byte keyKind) {
+    return bufferedWrites.entrySet().stream()
+        .filter(write -> write.getKey().byteAt(0) == keyKind)
+        .map(write -> write.getKey().concat(write.getValue().content()).toByteArray())
+        .mapToLong(bytes -> Hashing.farmHashFingerprint64().hashBytes(bytes).asLong())
+        .sum();
   }
 
   void put(ByteString key, MessageLite value) {

@@ -65,6 +65,9 @@ public final class JournalReplay {
       }
       outcomes.add(outcome);
     }
+    if (currentImage.supports(Feature.METADATA_DIGEST)) {
+      currentImage = updateLabelChecksum(new History(versionedStore, currentImage));
+    }
     versionedStore.flush(index);
     return new AppliedEntry(currentImage, outcomes);
   }
@@ -103,6 +106,15 @@ public final class JournalReplay {
     }
   }
 
+  /** Makes the image depend on the entry's label writes, so that its digest covers them too. */
+  private static MetadataImage updateLabelChecksum(History history) {
+    MetadataDelta delta =
+        new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0);
+    long checksum = delta.cluster.getLabelChecksum() + history.hashBufferedLabels();
+    delta.cluster = delta.cluster.toBuilder().setLabelChecksum(checksum).build();
+    return delta.accept();
+  }
+
   private static Outcome applyRecord(MetadataDelta delta, long term, JournalRecord record) {
     Outcome outcome = Outcome.getDefaultInstance();
     switch (record.getKindCase()) {
@@ -119,6 +131,7 @@ public final class JournalReplay {
       case DIVERGED_REPLICA -> ReplicaReplay.markDiverged(delta, record.getDivergedReplica());
       case DISCARD_LOST_ROWS_TXN_ID ->
           new TransactionReplay(delta).discardLostRows(record.getDiscardLostRowsTxnId());
+      case PARTITION_SIZES -> new PartitionReplay(delta).updateSizes(record.getPartitionSizes());
       case PURGE -> new RecycleReplay(delta).purgeExpired(record.getPurge());
       case IMPORT_STEP -> new ImportReplay(delta).applyStep(record.getImportStep());
       case NODE_CHECKED -> new NodeReplay(delta).markChecked(record.getNodeChecked());

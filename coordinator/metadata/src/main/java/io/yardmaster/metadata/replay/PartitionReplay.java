@@ -5,15 +5,18 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionSizes;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -38,6 +41,16 @@ record PartitionReplay(MetadataDelta delta) {
     Partition partition = getPartition(command.getTableId(), command.getName());
     unlinkPartition(partition);
     linkPartition(partition, command.getNewName());
+  }
+
+  void updateSizes(PartitionSizes record) {
+    delta.toImage().requireFeature(Feature.PARTITION_STATISTICS, "Recording partition sizes");
+    for (PartitionSizes.Size size : record.getSizesList()) {
+      Partition partition = delta.partitions.get(size.getPartitionId());
+      if (partition != null) {
+        delta.putPartition(partition.withStatistics(partition.statistics().withSize(size)));
+      }
+    }
   }
 
   void markCreated(ReplicasCreated record) {
@@ -77,7 +90,7 @@ record PartitionReplay(MetadataDelta delta) {
             /* created= */ false,
             Partition.INITIAL_VERSION,
             Partition.INITIAL_VERSION,
-            /* rowCount= */ 0),
+            PartitionStatistics.EMPTY),
         definition.getName());
   }
 

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
@@ -132,7 +133,11 @@ record TransactionReplay(MetadataDelta delta) {
             "The replicas of partitionId=%d changed after the evidence for txnId=%d",
             partition.id(),
             txnId);
-        delta.putPartition(partition.withNextVersionVisible(write.getRowCount()));
+        PartitionStatistics load = PartitionStatistics.ofRowCount(write.getRowCount());
+        if (delta.toImage().supports(Feature.PARTITION_STATISTICS)) {
+          load = load.withUpdateTime(delta.timeMillis);
+        }
+        delta.putPartition(partition.withNextVersionVisible(load));
       }
     }
     delta.transactions = delta.transactions.minus(txnId);

@@ -10,6 +10,7 @@ import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -155,6 +156,10 @@ public final class ImageDecoder {
         entry.getCreated(),
         entry.getCommittedVersion(),
         entry.getVisibleVersion(),
-        entry.getRowCount());
+        new PartitionStatistics(
+            entry.getRowCount(),
+            entry.getMergedRowCount(),
+            entry.getSizeBytes(),
+            entry.getUpdateTimeMillis()));
   }
 }

@@ -1,7 +1,11 @@
 package io.yardmaster.metadata.snapshot;
 
 import com.google.common.collect.Streams;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
@@ -26,10 +30,7 @@ public final class ImageEncoder {
 
   /** Writes an image file: each entry after its length. */
   public static void writeImage(MetadataImage image, OutputStream output) throws IOException {
-    Iterator<ImageEntry> entries = encodeImage(image).iterator();
-    while (entries.hasNext()) {
-      entries.next().writeDelimitedTo(output);
-    }
+    writeEntries(image, CodedOutputStream.newInstance(output));
   }
 
   /** Returns the contents of an image file. */
@@ -41,6 +42,28 @@ public final class ImageEncoder {
       throw new UncheckedIOException(e);
     }
     return output.toByteString();
+  }
+
+  /** Returns a hash of the image file that is the same for equal images in every process. */
+  public static long hashImage(MetadataImage image) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    CodedOutputStream output = CodedOutputStream.newInstance(Funnels.asOutputStream(hasher));
+    output.useDeterministicSerialization();
+    try {
+      writeEntries(image, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static void writeEntries(MetadataImage image, CodedOutputStream output)
+      throws IOException {
+    Iterator<ImageEntry> entries = encodeImage(image).iterator();
+    while (entries.hasNext()) {
+      output.writeMessageNoTag(entries.next());
+    }
+    output.flush();
   }
 
   /** Returns the entries lazily, parents before children. */
@@ -112,7 +135,10 @@ public final class ImageEncoder {
             .setCreated(partition.created())
             .setCommittedVersion(partition.committedVersion())
             .setVisibleVersion(partition.visibleVersion())
-            .setRowCount(partition.rowCount())
+            .setRowCount(partition.statistics().loadedRowCount())
+            .setMergedRowCount(partition.statistics().mergedRowCount())
+            .setSizeBytes(partition.statistics().sizeBytes())
+            .setUpdateTimeMillis(partition.statistics().updateTimeMillis())
             .setLayoutIndex(partition.layout().getJournalIndex())
             .setRecycled(catalog.recycleBin().containsKey(partition.id()));
     for (Tablet tablet : partition.layout().getTablets()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ImageEntry;
@@ -57,6 +58,48 @@ class FeatureLevelReplayTest extends ReplayTestBase {
 
     assertThatThrownBy(() -> JournalReplay.applyEntry(image, store, entries.size() + 1, 1, entry))
         .hasMessageContaining("formatVersion=" + (FeatureLevel.HIGHEST + 1));
+  }
+
+  @Test
+  void rejectsADefectiveRecordAtLevelOneAndStopsAtLevelTwo() {
+    assertThat(apply(createDefectiveRecord()).getErrorCode()).isEqualTo("INTERNAL_ERROR");
+
+    raiseFeatureLevel(2);
+
+    assertThatThrownBy(() -> apply(createDefectiveRecord())).hasMessageContaining("Cannot replay");
+  }
+
+  @Test
+  void findsADefectiveRecordBeforeItIsJournaled() {
+    raiseFeatureLevel(2);
+    JournalRecord record = createDefectiveRecord().build();
+
+    assertThatThrownBy(() -> JournalReplay.previewRecord(getHistory(image), record, 0))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL_ERROR);
+  }
+
+  @Test
+  void addsLabelsToTheChecksumOnlyFromLevelTwo() {
+    loadVisibly("first");
+    assertThat(image.cluster().getLabelChecksum()).isZero();
+
+    raiseFeatureLevel(2);
+    loadVisibly("second");
+
+    assertThat(image.cluster().getLabelChecksum()).isNotZero();
+  }
+
+  /** Returns a table whose partition lacks its placement, which the master always supplies. */
+  private static JournalRecord.Builder createDefectiveRecord() {
+    JournalRecord.Builder record = JournalRecord.newBuilder();
+    record
+        .getCommandBuilder()
+        .getCommandBuilder()
+        .getCreateTableBuilder()
+        .setDatabase("freight")
+        .setName("defective")
+        .addPartitions(defineLessThan(10));
+    return record;
   }
 
   private ImageEntry.Header readSnapshotHeader() throws IOException {

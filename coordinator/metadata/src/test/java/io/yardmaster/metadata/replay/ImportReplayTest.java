@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.RocksDbStore;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports the image of the base class's cluster into a second, empty journal. */
 class ImportReplayTest extends ReplayTestBase {
@@ -55,6 +58,18 @@ class ImportReplayTest extends ReplayTestBase {
     assertThat(image.catalog()).isEqualTo(exportedImage.catalog());
     assertThat(image.partitions()).isEqualTo(exportedImage.partitions());
     assertThat(image.idBlocks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.LOWEST, FeatureLevel.HIGHEST})
+  void keepsTheFeatureLevelOfTheImportingJournal(int level) {
+    raiseFeatureLevel(level);
+
+    importChunks();
+    finishImport();
+
+    assertThat(image.catalog()).isEqualTo(exportedImage.catalog());
+    assertThat(image.featureLevel()).isEqualTo(level);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -135,7 +136,8 @@ public final class TestWarehouse {
               partition.id(),
               partition
                   .withNextVersionCommitted()
-                  .withNextVersionVisible(rowCount - partition.rowCount()));
+                  .withNextVersionVisible(
+                      PartitionStatistics.ofRowCount(rowCount - partition.rowCount())));
     }
   }
 
@@ -169,7 +171,15 @@ public final class TestWarehouse {
       partitions =
           partitions.plus(
               partitionId,
-              new Partition(partitionId, tableId, named, createLayout(bucketCount), true, 1, 1, 0));
+              new Partition(
+                  partitionId,
+                  tableId,
+                  named,
+                  createLayout(bucketCount),
+                  true,
+                  1,
+                  1,
+                  PartitionStatistics.EMPTY));
     }
     Table table = new Table(tableId, 1, name, definition.build(), index);
     catalog = catalog.withTable(table);
@@ -206,7 +216,7 @@ public final class TestWarehouse {
                     getImage()
                         .getPartition(id)
                         .withNextVersionCommitted()
-                        .withNextVersionVisible(addedRowCount)));
+                        .withNextVersionVisible(PartitionStatistics.ofRowCount(addedRowCount))));
   }
 
   /** Replaces all replicas of a partition with one on {@code nodeId}. */

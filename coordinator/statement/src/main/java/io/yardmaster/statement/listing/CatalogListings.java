@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ViewDefinition;
@@ -121,11 +122,16 @@ public final class CatalogListings {
         .addText("Engine", Relation::getEngine)
         .addNulls(Types.BIGINT, "Version")
         .addNulls(Types.STRING, "Row_format")
-        .addInteger("Rows", catalog::countLoadedRows)
-        .addNulls(
-            Types.BIGINT,
-            "Avg_row_length Data_length Max_data_length Index_length Data_free Auto_increment")
-        .addNulls(Types.DATETIME, "Create_time Update_time Check_time")
+        .addInteger("Rows", catalog.createStatisticCell(PartitionStatistics::storedRowCount))
+        .addNulls(Types.BIGINT, "Avg_row_length")
+        .addInteger("Data_length", catalog.createStatisticCell(PartitionStatistics::sizeBytes))
+        .addNulls(Types.BIGINT, "Max_data_length Index_length Data_free Auto_increment")
+        .addNulls(Types.DATETIME, "Create_time")
+        .addTime(
+            "Update_time",
+            catalog.getTimeZone(),
+            catalog.createStatisticCell(PartitionStatistics::updateTimeMillis))
+        .addNulls(Types.DATETIME, "Check_time")
         .addText("Collation", _ -> SystemVariables.COLLATION)
         .addNulls(Types.BIGINT, "Checksum")
         .addText("Create_options", _ -> "")

@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.FeatureLevelChange;
+import io.yardmaster.cluster.MetadataDigester;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.consensus.Membership;
@@ -128,6 +129,9 @@ public final class ClusterListings {
         .addInteger("Epoch", _ -> cluster.getEpoch())
         .addInteger("FeatureLevel", _ -> context.getImage().featureLevel())
         .addInteger("MaxFeatureLevel", FeatureLevelChange::getMaxLevel)
+        .addText(
+            "MetadataDigest",
+            status -> status.hasDigest() ? MetadataDigester.formatDigest(status.getDigest()) : null)
         .build(
             () ->
                 Stream.concat(members.voters().stream(), members.observers().stream())
@@ -156,7 +160,7 @@ public final class ClusterListings {
             _ -> hashColumns.isEmpty() ? "RANDOM" : String.join(", ", hashColumns))
         .addInteger("Buckets", partition -> partition.layout().getBucketCount())
         .addInteger("ReplicationNum", partition -> partition.layout().getReplicationFactor())
-        .addInteger("LoadedRowCount", Partition::rowCount)
+        .addInteger("LoadedRowCount", partition -> partition.statistics().loadedRowCount())
         .build(Tables.getPartitions(context.getImage(), table, List.of())::stream);
   }
 
@@ -255,7 +259,9 @@ public final class ClusterListings {
         .addText("TableName", Table::name)
         .addText("Size", table -> sizeOf.apply(table).format())
         .addInteger("ReplicaCount", table -> sizeOf.apply(table).replicaCount())
-        .addInteger("LoadedRowCount", table -> Tables.countLoadedRows(context.getImage(), table))
+        .addInteger(
+            "LoadedRowCount",
+            table -> Tables.sumStatistics(context.getImage(), table).loadedRowCount())
         .build(tables::stream);
   }
 

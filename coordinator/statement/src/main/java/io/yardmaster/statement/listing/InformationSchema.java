@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -144,11 +145,16 @@ final class InformationSchema {
         .addText("ENGINE", Relation::getEngine)
         .addNulls(Types.BIGINT, "VERSION")
         .addNulls(Types.STRING, "ROW_FORMAT")
-        .addInteger("TABLE_ROWS", catalog::countLoadedRows)
-        .addNulls(
-            Types.BIGINT,
-            "AVG_ROW_LENGTH DATA_LENGTH MAX_DATA_LENGTH INDEX_LENGTH DATA_FREE AUTO_INCREMENT")
-        .addNulls(Types.DATETIME, "CREATE_TIME UPDATE_TIME CHECK_TIME")
+        .addInteger("TABLE_ROWS", catalog.createStatisticCell(PartitionStatistics::storedRowCount))
+        .addNulls(Types.BIGINT, "AVG_ROW_LENGTH")
+        .addInteger("DATA_LENGTH", catalog.createStatisticCell(PartitionStatistics::sizeBytes))
+        .addNulls(Types.BIGINT, "MAX_DATA_LENGTH INDEX_LENGTH DATA_FREE AUTO_INCREMENT")
+        .addNulls(Types.DATETIME, "CREATE_TIME")
+        .addTime(
+            "UPDATE_TIME",
+            catalog.getTimeZone(),
+            catalog.createStatisticCell(PartitionStatistics::updateTimeMillis))
+        .addNulls(Types.DATETIME, "CHECK_TIME")
         .addText("TABLE_COLLATION", _ -> SystemVariables.COLLATION)
         .addNulls(Types.BIGINT, "CHECKSUM")
         .addText("CREATE_OPTIONS", _ -> "")

@@ -10,6 +10,9 @@ import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.RowFilter;
 import io.yardmaster.protocol.DataType;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +65,18 @@ public final class Listing<T> {
         name,
         Types.BIGINT,
         item -> cell.getValue(item) instanceof Number number ? number.longValue() : null);
+  }
+
+  /** Adds a DATETIME column in {@code zone}, whose values are epoch milliseconds, or 0 for NULL. */
+  @CanIgnoreReturnValue
+  Listing<T> addTime(String name, ZoneId zone, Cell<T> cell) {
+    return addColumn(
+        name,
+        Types.DATETIME,
+        item ->
+            cell.getValue(item) instanceof Long millis && millis != 0
+                ? LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), zone).withNano(0)
+                : null);
   }
 
   /** Adds columns that clients select and that have no counterpart here. */

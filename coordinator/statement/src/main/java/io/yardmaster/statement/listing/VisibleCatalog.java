@@ -8,6 +8,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -28,6 +29,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -223,10 +225,16 @@ public final class VisibleCatalog {
         });
   }
 
-  @Nullable Long countLoadedRows(Relation relation) {
-    return relation.content() instanceof StoredTable stored
-        ? Tables.countLoadedRows(context.getImage(), stored.table())
-        : null;
+  /** Returns a cell that applies {@code statistic} to a whole table, and is null for a view. */
+  Listing.Cell<Relation> createStatisticCell(Listing.Cell<PartitionStatistics> statistic) {
+    return relation ->
+        relation.content() instanceof StoredTable stored
+            ? statistic.getValue(Tables.sumStatistics(context.getImage(), stored.table()))
+            : null;
+  }
+
+  ZoneId getTimeZone() {
+    return context.getVariables().getTimeZone();
   }
 
   private CatalogRelation lookUpRelation(TableName name) {

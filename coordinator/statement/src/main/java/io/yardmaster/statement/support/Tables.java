@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinitionOrBuilder;
@@ -77,8 +78,9 @@ public final class Tables {
         .toList();
   }
 
-  /** Returns the rows that were loaded, before replacement, aggregation and deletion. */
-  public static long countLoadedRows(MetadataImage image, Table table) {
-    return getPartitions(image, table, List.of()).stream().mapToLong(Partition::rowCount).sum();
+  public static PartitionStatistics sumStatistics(MetadataImage image, Table table) {
+    return getPartitions(image, table, List.of()).stream()
+        .map(Partition::statistics)
+        .reduce(PartitionStatistics.EMPTY, PartitionStatistics::plus);
   }
 }

@@ -1,0 +1,46 @@
+package io.yardmaster.cluster;
+
+import io.yardmaster.cluster.proto.MetadataDigest;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.snapshot.ImageEncoder;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes the images that {@link MetadataStateMachine#getSampledImage} selects, so that the master
+ * can detect a coordinator whose replay has diverged. Called by one thread.
+ */
+public final class MetadataDigester {
+  private final MetadataStateMachine stateMachine;
+  private final Executor backgroundExecutor;
+  private long submittedIndex;
+  private volatile @Nullable MetadataDigest digest;
+
+  public MetadataDigester(MetadataStateMachine stateMachine, Executor backgroundExecutor) {
+    this.stateMachine = stateMachine;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  public static String formatDigest(MetadataDigest digest) {
+    return "%d:%016x".formatted(digest.getJournalIndex(), digest.getHash());
+  }
+
+  /** Starts hashing the sampled image if it is new, and returns the latest finished digest. */
+  Optional<MetadataDigest> pollDigest() {
+    MetadataImage image = stateMachine.getSampledImage();
+    if (image.journalIndex() > submittedIndex && image.supports(Feature.METADATA_DIGEST)) {
+      submittedIndex = image.journalIndex();
+      backgroundExecutor.execute(() -> digest = computeDigest(image));
+    }
+    return Optional.ofNullable(digest);
+  }
+
+  private static MetadataDigest computeDigest(MetadataImage image) {
+    return MetadataDigest.newBuilder()
+        .setJournalIndex(image.journalIndex())
+        .setHash(ImageEncoder.hashImage(image))
+        .build();
+  }
+}

@@ -1,0 +1,105 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionStatistics;
+import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.proto.PartitionSizes;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Adds up the sizes of each partition's tablets from the reports of their nodes. Used by one thread
+ * at a time, with images in journal order.
+ */
+final class PartitionSizeMeter {
+  /** The sums over the tablets that have reported at least the visible version of {@code start}. */
+  private static final class Measurement {
+    final Partition start;
+    final BitSet countedBuckets = new BitSet();
+    long rowCount;
+    long sizeBytes;
+
+    Measurement(Partition start) {
+      this.start = start;
+    }
+
+    /** Returns whether every tablet is counted now. */
+    boolean addTablet(int bucket, ReplicaInfo replica) {
+      if (replica.getContiguousVersion() >= start.visibleVersion() && !countedBuckets.get(bucket)) {
+        countedBuckets.set(bucket);
+        rowCount += replica.getRowCount();
+        sizeBytes += replica.getSizeBytes();
+      }
+      return countedBuckets.cardinality() == start.layout().getBucketCount();
+    }
+
+    /**
+     * The sum includes an unknown part of the rows that were loaded meanwhile, so it only bounds
+     * the merged rows. A count within the bounds is kept, which leaves append-only tables exact.
+     */
+    PartitionSizes.Size toSize(PartitionStatistics current) {
+      long minMergedRowCount = start.statistics().loadedRowCount() - rowCount;
+      long maxMergedRowCount = current.loadedRowCount() - rowCount;
+      return PartitionSizes.Size.newBuilder()
+          .setPartitionId(start.id())
+          .setMergedRowCount(
+              Math.clamp(current.mergedRowCount(), minMergedRowCount, maxMergedRowCount))
+          .setSizeBytes(sizeBytes)
+          .build();
+    }
+  }
+
+  private final Map<Long, Measurement> measurementsByPartitionId = new HashMap<>();
+  private long prunedNextId;
+
+  /** Returns the sizes that this report completes and that differ from those in {@code image}. */
+  PartitionSizes addReport(MetadataImage image, List<ReplicaInfo> replicas) {
+    // The map grows only with new partitions, each of which allocates an id.
+    if (image.nextId() != prunedNextId) {
+      measurementsByPartitionId.keySet().removeIf(id -> !image.partitions().containsKey(id));
+      prunedNextId = image.nextId();
+    }
+    PartitionSizes.Builder changedSizes = PartitionSizes.newBuilder();
+    for (ReplicaInfo replica : replicas) {
+      Partition partition = image.partitions().get(replica.getPartitionId());
+      if (partition != null) {
+        addReplica(partition, replica)
+            .filter(size -> !partition.statistics().withSize(size).equals(partition.statistics()))
+            .ifPresent(changedSizes::addSizes);
+      }
+    }
+    return changedSizes.build();
+  }
+
+  private Optional<PartitionSizes.Size> addReplica(Partition partition, ReplicaInfo replica) {
+    int bucket = partition.layout().findBucket(replica.getTabletId());
+    if (bucket < 0
+        || !isFirstVoter(partition.layout(), bucket, replica)
+        || replica.getCorrupt()
+        || replica.getMaxVersion() > partition.visibleVersion()) {
+      return Optional.empty();
+    }
+    Measurement measurement =
+        measurementsByPartitionId.computeIfAbsent(partition.id(), _ -> new Measurement(partition));
+    if (!measurement.addTablet(bucket, replica)) {
+      return Optional.empty();
+    }
+    measurementsByPartitionId.remove(partition.id());
+    return Optional.of(measurement.toSize(partition.statistics()));
+  }
+
+  /** Replicas compact independently. Measuring always the same one keeps an idle journal idle. */
+  private static boolean isFirstVoter(TabletLayout layout, int bucket, ReplicaInfo replica) {
+    for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+      if (layout.isVoting(slot)) {
+        return layout.getReplicaId(slot) == replica.getReplicaId();
+      }
+    }
+    return false;
+  }
+}

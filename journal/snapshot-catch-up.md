@@ -1,0 +1,28 @@
+# Catching up when a snapshot copy outlasts the log
+
+## Problem
+
+With `snapshot_entry_count=200`, a 3.7 MB snapshot, peer links of 200 kB/s and 36 loads a second, a new observer copied 8 snapshots
+in a row and became ready only after the loads stopped. SOFAJRaft truncates the log up to the previous snapshot whatever the
+followers need. Snapshots hold all labels, an estimated 118 GB after a year, and the default log covers about 12 minutes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer log | Moves the limit, and prolongs every restart. |
+| No snapshot while an `InstallSnapshot` call runs | Misses the time after it, in which the member reads the retained log. |
+| Copy only changed files (`filterBeforeCopyRemote`) | Not enabled. From reading `LocalSnapshotCopier`: it keeps the temporary directory, and deletes only the files in its table, so a half-copied file of an earlier attempt would end up inside the RocksDB checkpoint. An interrupted copy therefore still starts over. |
+| **No snapshot while a member that answers heartbeats is behind the last one** | Chosen. |
+
+A heartbeat names the last entry that the member has acknowledged, or 0 while it needs a snapshot. So one rule covers the copy and
+the log after it, and a dead member stops counting after 3 s. `catch_up_log_bytes` bounds the log for a member that answers and
+never advances. Snapshots that replace a damaged one or record a change of voters are not postponed.
+
+The copy's timeout was 1 h, which at 118 GB demands 33 MB/s, and a timeout restarts the copy. It is now a day.
+
+## Result
+
+`ReplicationTest` holds a copy for four snapshot intervals: 2 copies before, 1 after. The throttled run above was not repeated.
+
+SOFAJRaft 1.4.1 keeps its write lock if `stepDown` throws in `handleVoteTimeout`. Maven Central has no later release yet.
