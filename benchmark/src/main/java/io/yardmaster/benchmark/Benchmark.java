@@ -121,13 +121,19 @@ final class Benchmark implements AutoCloseable {
     return report;
   }
 
-  private void prepareTables() {
+  private void prepareTables() throws IOException {
     Progress.print(
         "Creating %d tables with %d tablets"
             .formatted(warehouse.getTables().size(), warehouse.getTabletCount()));
     driver.createTables();
     Progress.print("Preloading the rows");
     driver.preloadRows(options.rowsPerTablet, this::waitForDiskSpace);
+    if (deployment instanceof Deployment.Local local && local.preloadRetention().isPresent()) {
+      for (NodeProbe node : nodes) {
+        node.close();
+      }
+      local.preloadRetention().get().restoreRetention(local.cluster());
+    }
     limitCarrierThreads();
     Progress.print("Opening %d connections".formatted(options.getConnectionCount()));
     driver.openConnections(options.getConnectionCount());
@@ -139,7 +145,7 @@ final class Benchmark implements AutoCloseable {
       Path directory = local.cluster().getDirectory().path();
       Polling.requireWithin(
           DISK_SPACE_TIMEOUT,
-          "%d GiB of free space in %s; lower the node setting stale_rowset_retention or --today-rows"
+          "%d GiB of free space in %s; use --low-disk-preload, or lower --today-rows"
               .formatted(MIN_FREE_DISK_BYTES >> 30, directory),
           () -> directory.toFile().getUsableSpace() >= MIN_FREE_DISK_BYTES);
     }

@@ -26,7 +26,11 @@ sealed interface Deployment extends AutoCloseable {
   }
 
   /** A cluster that the driver has started. */
-  record Local(LocalCluster cluster, Optional<FaultyNetwork> network, PortReservation ports)
+  record Local(
+      LocalCluster cluster,
+      Optional<FaultyNetwork> network,
+      PortReservation ports,
+      Optional<PreloadRetention> preloadRetention)
       implements Deployment {
     @Override
     public List<CoordinatorClient> coordinators() {

@@ -73,6 +73,12 @@ final class DeploymentOptions {
           "Pins each coordinator to N cores of its own, and the nodes and the driver to the others. Needs taskset.")
   Optional<Integer> coordinatorCoreCount = Optional.empty();
 
+  @Option(
+      names = "--low-disk-preload",
+      description =
+          "Preloads without retaining stale rowsets, and then restarts the nodes with their usual settings.")
+  boolean savesDiskSpace;
+
   @Mixin MemberOptions members = new MemberOptions();
 
   Deployment openDeployment(WorkloadOptions workload) throws IOException {
@@ -88,8 +94,11 @@ final class DeploymentOptions {
         unsupported.isEmpty(),
         "The scenarios " + unsupported + " cannot run against given addresses");
     WorkloadOptions.require(
-        build.isEmpty() && coordinatorCoreCount.isEmpty() && !workload.drawsShape,
-        "--build, --coordinator-cores and --drawn-shape cannot be used with given addresses");
+        build.isEmpty()
+            && coordinatorCoreCount.isEmpty()
+            && !savesDiskSpace
+            && !workload.drawsShape,
+        "--build, --coordinator-cores, --low-disk-preload and --drawn-shape cannot be used with given addresses");
     return connectToCluster();
   }
 
@@ -130,7 +139,18 @@ final class DeploymentOptions {
             .findPortPlan()
             .orElse(PortPlan.fromBasePort(reservation.getBasePort()))
             .withProxyOffset(proxyOffset);
-    ClusterSpec spec = createSpec(workload, ports);
+    ClusterSpec requestedSpec =
+        members.createSpec(workload.getNodeCount(), scenario.getNodeSettings(), ports);
+    Optional<PreloadRetention> retention =
+        savesDiskSpace
+            ? Optional.of(new PreloadRetention(requestedSpec.nodes()))
+            : Optional.empty();
+    ClusterSpec spec =
+        new ClusterSpec(
+            configureCoordinators(workload, requestedSpec.coordinators()),
+            requestedSpec.observerCount(),
+            retention.map(PreloadRetention::createPreloadGroup).orElse(requestedSpec.nodes()),
+            ports);
     Optional<CpuAffinity> affinity =
         coordinatorCoreCount.map(
             coreCount ->
@@ -152,26 +172,19 @@ final class DeploymentOptions {
     Optional<FaultyNetwork> network =
         proxyOffset == 0 ? Optional.empty() : Optional.of(new FaultyNetwork(cluster));
     cluster.start();
-    Deployment.Local deployment = new Deployment.Local(cluster, network, reservation);
+    Deployment.Local deployment = new Deployment.Local(cluster, network, reservation, retention);
     affinity.ifPresent(cores -> cores.pinProcesses(deployment));
     return deployment;
   }
 
   /** The settings and JVM options on the command line override those of {@code workload}. */
-  private ClusterSpec createSpec(WorkloadOptions workload, PortPlan ports) {
-    ClusterSpec spec =
-        members.createSpec(
-            workload.getNodeCount(), workload.scenarios.getFirst().getNodeSettings(), ports);
+  private MemberGroup configureCoordinators(WorkloadOptions workload, MemberGroup requested) {
     Map<String, String> settings = new TreeMap<>(workload.getCoordinatorSettings());
-    settings.putAll(spec.coordinators().settings());
+    settings.putAll(requested.settings());
     List<String> jvmOptions = new ArrayList<>();
     coordinatorCoreCount.ifPresent(
         coreCount -> jvmOptions.add("-XX:ActiveProcessorCount=" + coreCount));
-    jvmOptions.addAll(spec.coordinators().jvmOptions());
-    return new ClusterSpec(
-        new MemberGroup(spec.coordinators().count(), settings, jvmOptions),
-        spec.observerCount(),
-        spec.nodes(),
-        ports);
+    jvmOptions.addAll(requested.jvmOptions());
+    return new MemberGroup(requested.count(), settings, jvmOptions);
   }
 }

@@ -1,0 +1,43 @@
+package io.yardmaster.benchmark;
+
+import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.MemberGroup;
+import io.yardmaster.cli.cluster.MemberProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Lets the nodes delete stale rowsets at once, during the preload only. Compaction rewrites each
+ * preloaded row about three times within seconds, so any usual retention triples the disk usage.
+ *
+ * @param nodes the configuration of the measured runs
+ */
+record PreloadRetention(MemberGroup nodes) {
+  private static final String SETTING_NAME = "stale_rowset_retention";
+
+  MemberGroup createPreloadGroup() {
+    Map<String, String> settings = new TreeMap<>(nodes.settings());
+    settings.put(SETTING_NAME, "1s");
+    return new MemberGroup(nodes.count(), settings, nodes.jvmOptions());
+  }
+
+  /** Restarts all nodes with the retention of the measured runs. */
+  void restoreRetention(LocalCluster cluster) throws IOException {
+    Progress.print("Restarting the nodes with their usual " + SETTING_NAME);
+    MemberProcess.terminateAll(cluster.getNodes().stream().map(cluster::getProcess).toList());
+    for (Member node : cluster.getNodes()) {
+      List<String> lines = new ArrayList<>(Files.readAllLines(node.configFile()));
+      lines.removeIf(line -> line.startsWith(SETTING_NAME));
+      if (nodes.settings().containsKey(SETTING_NAME)) {
+        lines.add(SETTING_NAME + "=" + nodes.settings().get(SETTING_NAME));
+      }
+      Files.write(node.configFile(), lines);
+    }
+    cluster.start();
+  }
+}
