@@ -31,11 +31,14 @@ record QueryCosts(
   /** Long enough for CPU times, which the kernel reports in steps of 10 ms per process. */
   private static final Duration SAMPLE_DURATION = Duration.ofSeconds(1);
 
+  private static final double MAX_IDLE_CORE_COUNT = 1;
+  private static final int MAX_IDLE_SAMPLE_COUNT = 30;
+
   /** The mean of one execution; {@code cpuMs} is the sum over coordinators and nodes. */
   record Cost(double cpuMs, double elapsedMs) {}
 
   static QueryCosts measure(Driver driver, ResourceMeter meter) {
-    Cost idleSecond = measureCost(meter, Duration.ZERO, () -> Polling.sleep(SAMPLE_DURATION));
+    Cost idleSecond = waitUntilIdle(meter);
     List<Query> panels = driver.listHottestPanels();
     Map<QueryShape, Cost> firstScans = new EnumMap<>(QueryShape.class);
     Map<QueryShape, Cost> answers = new EnumMap<>(QueryShape.class);
@@ -52,6 +55,17 @@ record QueryCosts(
         measureCost(
             meter, Duration.ZERO, () -> driver.changeHottestRows(LoadShape.LARGE_ROW_COUNT)),
         measureCost(meter, Duration.ZERO, () -> panels.forEach(driver::executeQuery)));
+  }
+
+  /** Lets the preload's compactions end, and returns the last sample, even if it is not idle. */
+  private static Cost waitUntilIdle(ResourceMeter meter) {
+    for (int sampleCount = 1; ; sampleCount++) {
+      Cost sample = measureCost(meter, Duration.ZERO, () -> Polling.sleep(SAMPLE_DURATION));
+      if (sample.cpuMs() < MAX_IDLE_CORE_COUNT * sample.elapsedMs()
+          || sampleCount == MAX_IDLE_SAMPLE_COUNT) {
+        return sample;
+      }
+    }
   }
 
   /** Runs {@code action} once, and then repeats it until {@code minDuration} has passed. */
