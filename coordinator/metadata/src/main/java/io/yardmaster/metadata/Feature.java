@@ -5,6 +5,12 @@ package io.yardmaster.metadata;
  * the sender and replay use it only if {@link MetadataImage#supports} allows it (S14).
  */
 public enum Feature {
+  /** Forwarding a partial update whose new keys the receiver must complete or refuse. */
+  NEW_KEY_LOOKUP(2),
+
+  /** The bound of the stored sums of each partition, which replay keeps and checks. */
+  SUM_BOUNDS(2),
+
   /** CLEAN LABEL, and the record of which tables were replaced or truncated. */
   LABEL_LIFECYCLE(2),
 

@@ -58,6 +58,7 @@ record TransactionReplay(MetadataDelta delta) {
     if (refusal.isPresent()) {
       return toOutcome(markAborted(status, refusal.get()), takenLabels);
     }
+    new SumBoundReplay(delta, commit).addBounds();
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
@@ -165,7 +166,9 @@ record TransactionReplay(MetadataDelta delta) {
     if (delta.catalog.findTable(commit.getTableId()).isEmpty()) {
       return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
     }
-    return findReadConflict(commit).or(() -> findUnwritablePartition(commit));
+    return findReadConflict(commit)
+        .or(() -> findUnwritablePartition(commit))
+        .or(() -> findUncheckedSum(commit));
   }
 
   private Optional<Refusal> findReadConflict(Commit commit) {
@@ -180,6 +183,17 @@ record TransactionReplay(MetadataDelta delta) {
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<Refusal> findUncheckedSum(Commit commit) {
+    return new SumBoundReplay(delta, commit)
+        .findUncheckedWrite()
+        .flatMap(
+            write ->
+                refuse(
+                    AbortCause.READ_CONFLICT,
+                    "together with a concurrent or pre-committed load, a SUM in partitionId=%d could exceed its type",
+                    write.getPartitionId()));
   }
 
   private Optional<Refusal> findUnwritablePartition(Commit commit) {

@@ -160,6 +160,7 @@ public final class ImageDecoder {
             entry.getRowCount(),
             entry.getMergedRowCount(),
             entry.getSizeBytes(),
-            entry.getUpdateTimeMillis()));
+            entry.getUpdateTimeMillis()),
+        entry.getSumBound());
   }
 }

@@ -135,6 +135,7 @@ public final class ImageEncoder {
             .setCreated(partition.created())
             .setCommittedVersion(partition.committedVersion())
             .setVisibleVersion(partition.visibleVersion())
+            .setSumBound(partition.sumBound())
             .setRowCount(partition.statistics().loadedRowCount())
             .setMergedRowCount(partition.statistics().mergedRowCount())
             .setSizeBytes(partition.statistics().sizeBytes())
