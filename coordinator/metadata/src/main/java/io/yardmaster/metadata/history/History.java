@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
@@ -22,7 +23,10 @@ import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -80,6 +84,7 @@ public record History(VersionedStore store, MetadataImage image) {
 
   /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
   public Stream<ExportedLabel> streamLabelsAfter(long databaseId, String previousLabel) {
+    Map<Long, Long> exportedTableIds = new HashMap<>();
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
     return store
         .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
@@ -90,7 +95,9 @@ public record History(VersionedStore store, MetadataImage image) {
             label ->
                 ExportedLabel.newBuilder()
                     .setDatabaseId(databaseId)
-                    .setTableId(label.getTableId())
+                    .setTableId(
+                        exportedTableIds.computeIfAbsent(
+                            label.getTableId(), id -> findSuccessor(id).map(Table::id).orElse(id)))
                     .setTxnId(label.getTxnId())
                     .setLabel(label.getLabel())
                     .build());
@@ -147,6 +154,22 @@ public record History(VersionedStore store, MetadataImage image) {
     return liveCount < load.getPartitionsCount()
         ? LoadPresence.PARTLY_REMOVED
         : LoadPresence.PRESENT;
+  }
+
+  /** Returns the live table that replaced {@code tableId}, if that one is dropped. */
+  private Optional<Table> findSuccessor(long tableId) {
+    Catalog catalog = image.catalog();
+    if (catalog.findTable(tableId).isPresent()) {
+      return Optional.empty();
+    }
+    long originalId = getOriginalTableId(tableId);
+    return catalog.tables().values().stream()
+        .filter(
+            table ->
+                table.events().getReplaceIndex() > 0
+                    && catalog.findTable(table.id()).isPresent()
+                    && getOriginalTableId(table.id()) == originalId)
+        .max(Comparator.comparingLong(Table::id));
   }
 
   /** Returns the first table in the chain of replacements that {@code tableId} is part of. */

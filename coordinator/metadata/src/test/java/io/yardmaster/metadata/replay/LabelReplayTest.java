@@ -65,6 +65,9 @@ class LabelReplayTest extends ReplayTestBase {
     assertThat(restored.catalog().databases()).isEqualTo(image.catalog().databases());
     assertThat(restored.catalog().getTable(newTableId).events().getReplaceIndex()).isPositive();
     assertThat(listLabels(restored)).containsExactly("a");
+    assertThat(getHistory(restored).streamLabelsAfter(databaseId, ""))
+        .map(ExportedLabel::getTableId)
+        .containsExactly(newTableId);
   }
 
   private void purgeTable() {
