@@ -11,6 +11,9 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Freezing the storage protocol](protocol-freeze.md)
 - [The baseline](baseline.md)
 - [A journaled feature level](feature-level.md)
+- [Comparing the coordinators' metadata](metadata-digest.md)
+- [Catching up when a snapshot copy outlasts the log](snapshot-catch-up.md)
+- [Stored row counts and sizes](partition-statistics.md)
 
 ## Storage node and engine
 

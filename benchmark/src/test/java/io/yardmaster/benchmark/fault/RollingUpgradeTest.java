@@ -132,6 +132,7 @@ class RollingUpgradeTest {
 
   private void runStatements(CoordinatorClient client) {
     ProbeTable table = ProbeTable.create(client, "mixed" + tableCount++);
+    client.executeSql("TRUNCATE TABLE " + table);
     long transactionId = table.preCommitLoad(client, table.name(), 1, ProbeTable.HIGH_ID);
     assertThatThrownBy(() -> client.executeSql("TRUNCATE TABLE " + table))
         .hasStackTraceContaining("pre-commit");
@@ -143,7 +144,16 @@ class RollingUpgradeTest {
     client.executeSql("INSERT INTO " + table + " VALUES (2)");
     assertThat(loaded.getClients())
         .allSatisfy(reader -> assertThat(table.selectIds(reader)).containsExactly(2L));
+    assertEqualOnAllCoordinators("SHOW PARTITIONS FROM " + table);
+    table.preCommitLoad(client, table.name() + "-dropped", 3);
     client.executeSql("DROP TABLE " + table);
+    assertEqualOnAllCoordinators("SHOW CATALOG RECYCLE BIN");
+  }
+
+  /** Release 0.1.0 has no digest, and its next restart may replace its image with the master's. */
+  private void assertEqualOnAllCoordinators(String listing) {
+    assertThat(loaded.getClients().stream().map(client -> client.executeSql(listing)).distinct())
+        .hasSize(1);
   }
 
   private void assertPreviousReleaseStops(Member voter) {

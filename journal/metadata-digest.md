@@ -1,0 +1,34 @@
+# Comparing the coordinators' metadata
+
+## Problem
+
+Raft makes the logs equal, not the results of replaying them. A nondeterministic replay, or a change that a release forgot to gate,
+would give each coordinator its own catalog, and nothing compared them.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which index? | A record that requests a digest | An idle journal would grow. |
+| | Every Nth index | Days apart on a quiet cluster. |
+| | **The first entry of each 30 s, by the entries' own time** | Chosen. No message is needed to agree on it. |
+| What is hashed? | An incremental hash of each change | Every replay method would have to maintain it. |
+| | **The snapshot encoding of the immutable image** | Chosen. It covers every future field, off the apply thread. |
+| The labels? | A scan | They grow by an estimated 118 GB a year. |
+| | **A running sum of the hashes of label writes, in the image** | Chosen. It starts at level 2, so older labels are not covered. |
+
+Transaction decisions and command outcomes are left out of the sum: they hold error messages, and a release that reworded one would
+raise a permanent false alert. A differing commit still shows, in the versions.
+
+A difference raises an alert and stops nobody, because the master may be the one that is wrong.
+
+## Measured
+
+CPU time on a shared 8-core VM, three rounds each:
+
+| | Result |
+|---|---|
+| One digest at 180,000 tablets | 122 to 173 ms, or 0.5% of a core |
+| One digest at 1,000,000 tablets | 545 to 622 ms |
+| Building and replaying a load's two entries, at level 1 | 12.9 to 14.4 µs |
+| The same at level 2, with the label sum and the update time | 14.2 to 15.9 µs |
