@@ -1,7 +1,7 @@
 package io.yardmaster.cluster;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
+import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -21,18 +21,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Delivers idempotent calls to whichever coordinator is master. An unanswered call is sent again as
+ * Delivers idempotent calls to whichever coordinator is master. An pending call is sent again as
  * soon as the master changes, so a paused master costs an election and not a timeout. Thread-safe.
  */
 public final class MasterChannel implements LeadershipListener {
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(160);
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(10), 2, Duration.ofMillis(160));
 
   private final MetadataJournal<?> journal;
   private final PeerClient peerClient;
   private final EventLoop loop;
-  private final Set<Call<?, ?>> unansweredCalls =
-      Collections.synchronizedSet(new LinkedHashSet<>());
+  private final Set<Call<?, ?>> pendingCalls = Collections.synchronizedSet(new LinkedHashSet<>());
 
   /** The caller registers the channel as a listener of {@code journal}. */
   public MasterChannel(MetadataJournal<?> journal, PeerClient peerClient, EventLoop loop) {
@@ -45,7 +44,7 @@ public final class MasterChannel implements LeadershipListener {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
     Call<Q, R> call = new Call<>(method, request, attemptTimeout);
-    unansweredCalls.add(call);
+    pendingCalls.add(call);
     EventLoop.Cancellable timer =
         loop.schedule(
             timeout,
@@ -58,9 +57,9 @@ public final class MasterChannel implements LeadershipListener {
     call.result.whenComplete(
         (_, _) -> {
           timer.cancel();
-          unansweredCalls.remove(call);
+          pendingCalls.remove(call);
         });
-    call.sendAttempt(MIN_RETRY_DELAY);
+    call.sendAttempt(/* retryCount= */ 0);
     return call.result;
   }
 
@@ -69,7 +68,7 @@ public final class MasterChannel implements LeadershipListener {
     if (leader.isPresent()) {
       loop.execute(
           () ->
-              new ArrayList<>(unansweredCalls).forEach(call -> call.sendAttempt(MIN_RETRY_DELAY)));
+              new ArrayList<>(pendingCalls).forEach(call -> call.sendAttempt(/* retryCount= */ 0)));
     }
   }
 
@@ -86,7 +85,7 @@ public final class MasterChannel implements LeadershipListener {
       this.attemptTimeout = attemptTimeout;
     }
 
-    void sendAttempt(Duration retryDelay) {
+    void sendAttempt(int retryCount) {
       Optional<Leader> leader = journal.getLeader();
       if (result.isDone() || leader.isEmpty()) {
         return;
@@ -99,16 +98,17 @@ public final class MasterChannel implements LeadershipListener {
                 if (failure == null) {
                   result.complete(reply);
                 } else if (isRetryable(YardmasterException.from(failure))) {
-                  loop.schedule(retryDelay, () -> retryIfLatest(attempt, retryDelay));
+                  loop.schedule(
+                      BACKOFF.getDelay(retryCount), () -> retryIfLatest(attempt, retryCount));
                 } else {
                   result.completeExceptionally(YardmasterException.from(failure));
                 }
               });
     }
 
-    private void retryIfLatest(int attempt, Duration retryDelay) {
+    private void retryIfLatest(int attempt, int retryCount) {
       if (attemptCount.get() == attempt) {
-        sendAttempt(Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
+        sendAttempt(retryCount + 1);
       }
     }
 

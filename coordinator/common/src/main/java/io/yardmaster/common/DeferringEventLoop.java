@@ -64,6 +64,11 @@ public final class DeferringEventLoop implements EventLoop {
   }
 
   @Override
+  public void checkThread() {
+    delegate.checkThread();
+  }
+
+  @Override
   public long nanoTime() {
     return delegate.nanoTime();
   }

@@ -19,6 +19,12 @@ public interface EventLoop extends Executor {
   @CanIgnoreReturnValue
   Cancellable schedule(Duration delay, Runnable task);
 
+  /**
+   * Throws {@link IllegalStateException} unless a task of this loop calls it. Classes that are
+   * confined to a loop call it where they are entered. A virtual loop has no thread to check.
+   */
+  default void checkThread() {}
+
   /** Returns monotonic time, for timeouts. */
   long nanoTime();
 

@@ -1,10 +1,13 @@
 package io.yardmaster.common;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.time.Duration;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,12 +17,16 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final ScheduledThreadPoolExecutor executor;
+  private volatile @Nullable Thread thread;
 
   public ThreadEventLoop(String threadName) {
     executor =
         new ScheduledThreadPoolExecutor(
             1,
-            Thread.ofPlatform().name(threadName).daemon().factory(),
+            task -> {
+              thread = Thread.ofPlatform().name(threadName).daemon().unstarted(task);
+              return thread;
+            },
             new ThreadPoolExecutor.DiscardPolicy());
     executor.setRemoveOnCancelPolicy(true);
   }
@@ -34,6 +41,12 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     ScheduledFuture<?> future =
         executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void checkThread() {
+    Thread caller = Thread.currentThread();
+    checkState(caller.equals(thread), "Called on thread=%s, expected %s", caller, thread);
   }
 
   @Override

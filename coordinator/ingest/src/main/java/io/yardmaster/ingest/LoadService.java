@@ -9,7 +9,7 @@ import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.budget.VersionBudget;
 import io.yardmaster.ingest.group.GroupCommitter;
-import io.yardmaster.ingest.group.LoadGatherer;
+import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -45,7 +45,7 @@ public final class LoadService {
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
 
-  private final LoadGatherer gatherer;
+  private final LoadForwarder forwarder;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
   private final LoadMetrics metrics;
@@ -71,7 +71,7 @@ public final class LoadService {
     context = new TransactionContext(cluster, loop, workers, budget);
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, budget);
-    gatherer = new LoadGatherer(context, groupCommitter, this::commitForwardedLoad);
+    forwarder = new LoadForwarder(context, groupCommitter, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -145,7 +145,7 @@ public final class LoadService {
         load.options().equals(CommitOptions.UNCONDITIONAL)
             && !load.getPartitionIds().isEmpty()
             && load.rows().byteCount() <= LoadMemory.DEFAULT_CHUNK_BYTES;
-    return (canShareTransaction ? gatherer : directCommitter).commitLoad(load);
+    return (canShareTransaction ? forwarder : directCommitter).commitLoad(load);
   }
 
   private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {

@@ -10,6 +10,7 @@ import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
@@ -24,12 +25,10 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.protocol.FetchPageRequest;
-import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.ReplicaInfo;
-import io.yardmaster.protocol.Request;
+import io.yardmaster.rpc.FragmentPages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -160,7 +160,6 @@ record RoutingCheck(StorageTier tier) {
     ExecuteFragmentRequest.Builder fragment =
         ExecuteFragmentRequest.newBuilder()
             .setQueryId(queryId)
-            .setInlineFirstPage(true)
             .setTimeoutMillis(SCAN_TIMEOUT.toMillis());
     Plan.Builder plan = fragment.getPlanBuilder();
     List<Integer> limitIndexes = new ArrayList<>();
@@ -182,17 +181,13 @@ record RoutingCheck(StorageTier tier) {
         .addAllInputs(limitIndexes)
         .setUnionAll(PlanNode.UnionAll.getDefaultInstance());
 
-    Page page =
-        tier.callNode(node, Request.newBuilder().setExecuteFragment(fragment))
-            .getExecuteFragment()
-            .getPage();
-    List<ColumnBatch> batches = new ArrayList<>(page.getBatchesList());
-    while (!page.getLast()) {
-      FetchPageRequest.Builder fetch =
-          FetchPageRequest.newBuilder().setQueryId(queryId).setPageIndex(page.getPageIndex() + 1);
-      page = tier.callNode(node, Request.newBuilder().setFetchPage(fetch)).getFetchPage().getPage();
-      batches.addAll(page.getBatchesList());
-    }
+    List<ColumnBatch> batches =
+        Futures.await(
+            FragmentPages.readAllBatches(
+                fragment,
+                request ->
+                    CompletableFuture.supplyAsync(
+                        () -> tier.callNode(node, request), Thread::startVirtualThread)));
     List<DataType> types =
         Stream.concat(columns.stream().map(Column::getType), Stream.of(Types.BIGINT)).toList();
     return Lists.transform(batches, batch -> BatchCodec.decode(batch, types));

@@ -25,9 +25,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits small loads in groups. There is no fixed window: a group leaves as soon as its partitions
- * have no earlier group in flight, the {@link VersionBudget} allows a version, and the {@link
- * ConcurrencyLimit} has a slot.
+ * Commits small loads in groups. There is no fixed window: a group is dispatched as soon as its
+ * partitions have no earlier group in flight, the {@link VersionBudget} allows a version, and the
+ * {@link ConcurrencyLimit} has a slot.
  */
 public final class GroupCommitter implements LoadCommitter {
   /** A waiting group is looked at again this often, because budgets change and deadlines pass. */
@@ -66,6 +66,7 @@ public final class GroupCommitter implements LoadCommitter {
 
   /** Keeps known duplicates out of groups: one would make all the other loads be written again. */
   private CompletableFuture<LoadResult> resolveLabel(BufferedLoad load) {
+    context.loop().checkThread();
     ActiveLabel earlier = activeLabels.get(load.getLabelKey());
     if (earlier == null || earlier.result().isCompletedExceptionally()) {
       return context
@@ -108,6 +109,7 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private void startDueGroups(long tableId) {
+    context.loop().checkThread();
     TableQueue queue = getQueue(tableId);
     long nowNanos = context.loop().nanoTime();
     long nextCheckDelay = RECHECK_NANOS;
@@ -154,6 +156,7 @@ public final class GroupCommitter implements LoadCommitter {
 
   private void finishGroup(
       LoadGroup group, long startNanos, CommitDecision decision, @Nullable Throwable thrown) {
+    context.loop().checkThread();
     List<QueuedLoad> retries =
         thrown == null
             ? applyDecision(group, startNanos, decision)

@@ -33,7 +33,7 @@ final class PeerWatchdog {
   private final TransactionContext context;
   private final String address;
 
-  /** Fails each unanswered forward, by its number. */
+  /** Fails each pending forward, by its number. */
   private final ConcurrentNavigableMap<Long, Consumer<Throwable>> pendingForwards =
       new ConcurrentSkipListMap<>();
 

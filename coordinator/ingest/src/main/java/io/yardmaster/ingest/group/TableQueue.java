@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The waiting groups of one table. A partition has at most one group between write and commit, and
- * its groups leave in order. The loads that arrive meanwhile form the next group, without any
- * timer.
+ * its groups are dispatched in order. The loads that arrive meanwhile form the next group, without
+ * any timer.
  */
 final class TableQueue {
   /** Keeps a tablet's rows within a frame, and the encoding on the event loop short. */

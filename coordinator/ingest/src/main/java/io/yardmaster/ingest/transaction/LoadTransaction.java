@@ -102,6 +102,7 @@ public final class LoadTransaction {
 
   /** Has no effect once the commit has been sent. */
   void abort(String reason) {
+    context.loop().checkThread();
     if (ended) {
       return;
     }
@@ -153,6 +154,7 @@ public final class LoadTransaction {
   }
 
   private CompletableFuture<Void> startWrite(Chunk chunk, boolean last, long deadlineNanos) {
+    context.loop().checkThread();
     if (ended) {
       throw new YardmasterException(
           ErrorCode.TRANSACTION_ABORTED,
@@ -176,6 +178,7 @@ public final class LoadTransaction {
 
   private CompletableFuture<CommitDecision> sendCommit(
       List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
+    context.loop().checkThread();
     context.guard().checkPartitions(writer.getPartitionIds());
     Duration precommitTimeout =
         Comparators.max(context.precommitTimeout(), options.minPrecommitTimeout());
@@ -201,6 +204,7 @@ public final class LoadTransaction {
 
   private CommitDecision handleOutcome(
       Commit commit, Outcome outcome, @Nullable Throwable failure) {
+    context.loop().checkThread();
     if (failure != null) {
       // Without a decision the rowsets would stay staged. An abort cannot undo a commit, but it
       // would undo a pre-commit that a retry of the label has meanwhile been told about.

@@ -1,7 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
@@ -35,8 +35,8 @@ final class NodeWriter {
   private static final int MAX_REQUEST_ITEMS = 20_000;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
-  private static final Duration MAX_BACKOFF = Duration.ofMillis(160);
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(5), 2, Duration.ofMillis(160));
 
   /** Told after each reply and after the node's failure. */
   interface Listener {
@@ -55,7 +55,7 @@ final class NodeWriter {
   private final Queue<QueuedItem> queue = new ArrayDeque<>(2);
 
   private ByteString incarnationId = ByteString.EMPTY;
-  private Duration backoff = MIN_BACKOFF;
+  private int retryCount;
   private boolean sending;
   private @Nullable YardmasterException failure;
 
@@ -83,6 +83,7 @@ final class NodeWriter {
 
   /** Sends the queued items, unless a request is in flight. Never calls the listener itself. */
   void sendItems() {
+    context.loop().checkThread();
     if (sending || queue.isEmpty() || stopIfDead()) {
       return;
     }
@@ -168,12 +169,15 @@ final class NodeWriter {
   }
 
   private void handleReply(@Nullable Reply reply) {
+    context.loop().checkThread();
     if (failure != null) {
       return;
     }
     if (reply == null || isTransient(reply.getStatus())) {
-      context.loop().schedule(backoff, () -> continueSending(/* replicaFailed= */ false));
-      backoff = Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF);
+      context
+          .loop()
+          .schedule(
+              BACKOFF.getDelay(retryCount++), () -> continueSending(/* replicaFailed= */ false));
       return;
     }
     boolean replicaFailed = false;
@@ -184,7 +188,7 @@ final class NodeWriter {
       stopWriting("the node restarted during the load");
     } else {
       incarnationId = reply.getIncarnationId();
-      backoff = MIN_BACKOFF;
+      retryCount = 0;
       for (ReplicaResult result : reply.getWriteRows().getResultsList()) {
         replicaFailed |= result.getStatus() != Status.OK;
         recordResult(queue.remove().replica(), result);

@@ -45,6 +45,7 @@ public final class PartitionGuard {
    * Throws if a partition is dropped or stalled, or if one of its tablets lacks a live majority.
    */
   public void checkPartitions(Collection<Long> partitionIds) {
+    loop.checkThread();
     MetadataImage image = metadata.getImage();
     for (long partitionId : partitionIds) {
       Partition partition = getLivePartition(image, partitionId);
@@ -66,6 +67,7 @@ public final class PartitionGuard {
 
   /** Starts the clock for partitions that have just got a version. */
   void recordCommit(List<PartitionWrite> writes) {
+    loop.checkThread();
     MetadataImage image = metadata.getImage();
     for (PartitionWrite write : writes) {
       Partition partition = image.partitions().get(write.getPartitionId());

@@ -89,6 +89,7 @@ final class ReplicaWriter {
    * @return completes when a majority of each tablet's voting replicas has everything so far
    */
   CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
+    context.loop().checkThread();
     updateLayouts();
     MetadataImage image = context.getImage();
     for (long partitionId : chunk.partitionIds()) {
@@ -106,6 +107,7 @@ final class ReplicaWriter {
 
   /** Stops all writes and the timer, and fails the future of a chunk in flight. */
   void close() {
+    context.loop().checkThread();
     timer.cancel();
     for (NodeWriter node : nodes.values()) {
       if (!node.isIdle()) {

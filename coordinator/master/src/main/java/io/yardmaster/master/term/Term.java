@@ -79,6 +79,7 @@ public final class Term {
 
   /** Journals {@code record}. Records are applied, and their callbacks run, in proposal order. */
   public void propose(JournalRecord.Builder record, Consumer<Outcome> callback) {
+    environment.loop().checkThread();
     journalWriter.propose(record.build(), callback);
   }
 
@@ -119,6 +120,7 @@ public final class Term {
    * with {@code STATUS_UNSPECIFIED} and the cause as its message.
    */
   public void callNode(Request.Builder request, Duration timeout, Consumer<Reply> callback) {
+    environment.loop().checkThread();
     StorageNode node = getImage().nodes().get(request.getNodeId());
     if (node == null) {
       execute(() -> callback.accept(Reply.newBuilder().setMessage("The node was dropped").build()));
@@ -204,6 +206,7 @@ public final class Term {
    * subjectExists} finds that its node, table or partition was dropped.
    */
   public void raiseAlert(String key, Predicate<MetadataImage> subjectExists, String message) {
+    environment.loop().checkThread();
     if (alerts.put(key, new Alert(message, subjectExists)) == null) {
       logger.warn(message);
     }
@@ -214,6 +217,7 @@ public final class Term {
   }
 
   public List<String> getAlerts() {
+    environment.loop().checkThread();
     alerts.values().removeIf(alert -> !alert.subjectExists().test(getImage()));
     return alerts.values().stream().map(Alert::message).toList();
   }

@@ -1,7 +1,7 @@
 package io.yardmaster.master.transaction;
 
-import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Timer;
+import io.yardmaster.common.Backoff;
 import io.yardmaster.master.compaction.CompactionMonitor;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
@@ -40,8 +40,8 @@ import java.util.stream.Stream;
  * late; after {@link #REPAIR_DELAY} it is left to repair.
  */
 public final class Publisher {
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(320);
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(10), 2, Duration.ofMillis(320));
   private static final Duration REPAIR_DELAY = Duration.ofMillis(600);
 
   private record VersionKey(long partitionId, long version) {
@@ -89,7 +89,7 @@ public final class Publisher {
     for (PartitionWrite write : transaction.getPartitionsList()) {
       publicationsByVersion.put(VersionKey.of(write, 0), publication);
     }
-    sendToUnconfirmedReplicas(publication, MIN_RETRY_DELAY);
+    sendToUnconfirmedReplicas(publication, /* retryCount= */ 0);
   }
 
   /** Calls back with true when the transaction becomes visible, or with false at the timeout. */
@@ -97,7 +97,7 @@ public final class Publisher {
     waiters.addWaiter(txnId, timeout, callback);
   }
 
-  private void sendToUnconfirmedReplicas(Publication publication, Duration retryDelay) {
+  private void sendToUnconfirmedReplicas(Publication publication, int retryCount) {
     if (publication.phase == Phase.SUPERSEDED) {
       return;
     }
@@ -124,10 +124,8 @@ public final class Publisher {
     proposeIfReady(publication);
     if (needsEvidence || !publication.pendingNodeIds.isEmpty()) {
       term.schedule(
-          retryDelay,
-          () ->
-              sendToUnconfirmedReplicas(
-                  publication, Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY)));
+          BACKOFF.getDelay(retryCount),
+          () -> sendToUnconfirmedReplicas(publication, retryCount + 1));
     }
   }
 

@@ -138,11 +138,11 @@ public final class CachingStageRunner {
   private Operator readPulledUpEntries(FilterPullUpAggregate pulledUp) {
     CacheRequest request = new CacheRequest(cache, template.withRoot(pulledUp.plan()), resources);
     // A query that never repeats would pay for all values of its filter, and serve no other.
-    boolean recurs = recordOccurrence(request);
+    boolean isRecurring = recordOccurrence(request);
     try (request) {
       computeExactEntries(
           request::tryFind,
-          index -> recurs && shouldPullUpFilter(request, index) && request.tryClaim(index),
+          index -> isRecurring && shouldPullUpFilter(request, index) && request.tryClaim(index),
           () -> scanPulledUp(request));
     }
     Operator rows = request.awaitRows(missingIndexes);

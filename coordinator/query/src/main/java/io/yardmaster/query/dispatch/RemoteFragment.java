@@ -8,7 +8,6 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.CancelQueryRequest;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.FetchPageRequest;
-import io.yardmaster.protocol.FragmentReply;
 import io.yardmaster.protocol.GetCountersRequest;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Page;
@@ -18,6 +17,7 @@ import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.FragmentPages;
 import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.RpcException;
 import java.time.Duration;
@@ -98,19 +98,15 @@ final class RemoteFragment {
   }
 
   void fetchPageAfter(Page previous, Consumer<Page> pageHandler) {
-    long executionId = previous.getExecutionId();
-    FetchPageRequest.Builder fetch =
-        FetchPageRequest.newBuilder()
-            .setQueryId(group.getQueryId())
-            .setFragmentId(fragmentId)
-            .setPageIndex(previous.getPageIndex() + 1);
+    FetchPageRequest fetch =
+        FragmentPages.createNextFetch(group.getQueryId(), fragmentId, previous);
     call(
         newRequest().setFetchPage(fetch),
         page -> {
-          if (page.getExecutionId() == executionId) {
+          if (FragmentPages.isSameExecution(previous, page)) {
             pageHandler.accept(page);
           } else {
-            failNode("the execution_id changed between pages");
+            failNode(FragmentPages.EXECUTION_CHANGED_MESSAGE);
           }
         });
   }
@@ -189,7 +185,7 @@ final class RemoteFragment {
     } else if (reply.getStatus() != Status.OK) {
       handleRefusal(reply);
     } else {
-      Page page = getBody(reply).getPage();
+      Page page = FragmentPages.getBody(reply).getPage();
       running = !page.getLast();
       awaitingReply = false;
       pageHandler.accept(page);
@@ -217,7 +213,7 @@ final class RemoteFragment {
     // A duplicated request can leave an execution behind that nobody reads.
     running = reply.getStatus() == Status.FRAGMENT_EXISTS;
     String reason = reply.getStatus() + ", " + reply.getMessage();
-    List<ReplicaResult> faults = getBody(reply).getReplicaFaultsList();
+    List<ReplicaResult> faults = FragmentPages.getBody(reply).getReplicaFaultsList();
     if (!faults.isEmpty()) {
       faults.forEach(group.getContext().failures()::addReplica);
       if (!isAwaitingPublish(faults)) {
@@ -285,9 +281,5 @@ final class RemoteFragment {
   private long getRemainingMillis() {
     long remainingNanos = group.getContext().deadlineNanos() - services.eventLoop().nanoTime();
     return Math.max(0, TimeUnit.NANOSECONDS.toMillis(remainingNanos)) + 1;
-  }
-
-  private static FragmentReply getBody(Reply reply) {
-    return reply.hasFetchPage() ? reply.getFetchPage() : reply.getExecuteFragment();
   }
 }

@@ -26,12 +26,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unanswered calls of one lane to one address, with their timeouts and their byte limit.
+ * The pending calls of one lane to one address, with their timeouts and their byte limit.
  *
  * <p>{@link #submitCall} and {@link #openConnection} are thread-safe; all else runs on one event
  * loop. Callers only enqueue, and the loop serializes whatever has gathered and sends it with one
- * system call. A request is serialized only while its call is unanswered, so its buffers may be
- * reused after completion.
+ * system call. A request is serialized only while its call is pending, so its buffers may be reused
+ * after completion.
  *
  * @param <F> a reply frame
  */

@@ -151,7 +151,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     handlers.registerReportHandler(handler);
   }
 
-  /** Closes the port and all connections, and fails their unanswered calls. */
+  /** Closes the port and all connections, and fails their pending calls. */
   @Override
   public void close() {
     for (EventLoopGroup loops : List.of(sharedEventLoops, heartbeatEventLoops, raftEventLoops)) {

@@ -15,18 +15,18 @@ import java.io.IOException;
 /** Serves the requests of one authenticated coordinator. Confined to the channel's event loop. */
 final class PeerRequestHandler extends FrameHandler {
   private final HandlerRegistry handlers;
-  private final long maxUnansweredBytes;
-  private long unansweredBytes;
+  private final long maxPendingBytes;
+  private long pendingBytes;
   private boolean flushScheduled;
 
-  PeerRequestHandler(HandlerRegistry handlers, long maxUnansweredBytes) {
+  PeerRequestHandler(HandlerRegistry handlers, long maxPendingBytes) {
     this.handlers = handlers;
-    this.maxUnansweredBytes = maxUnansweredBytes;
+    this.maxPendingBytes = maxPendingBytes;
   }
 
   @Override
   boolean canReadRequests(Channel channel) {
-    return super.canReadRequests(channel) && unansweredBytes < maxUnansweredBytes;
+    return super.canReadRequests(channel) && pendingBytes < maxPendingBytes;
   }
 
   @Override
@@ -35,13 +35,13 @@ final class PeerRequestHandler extends FrameHandler {
     int requestBytes = frame.readableBytes();
     PeerFrame request = PeerFrame.decode(frame);
     long callId = request.callId();
-    unansweredBytes += requestBytes;
+    pendingBytes += requestBytes;
     updateAutoRead(channel);
     handlers
         .handleRemoteRequest(request.name(), request.body().nioBuffer())
         .whenCompleteAsync(
             (reply, failure) -> {
-              unansweredBytes -= requestBytes;
+              pendingBytes -= requestBytes;
               sendReply(
                   channel,
                   failure == null

@@ -32,7 +32,7 @@ final class ServerHandshakeHandler extends FrameHandler {
   private final Credentials credentials;
   private final HandlerRegistry handlers;
   private final EventLoopGroup raftEventLoops;
-  private final long maxUnansweredBytes;
+  private final long maxPendingBytes;
 
   private @Nullable PeerHandshake peerHandshake;
   private @Nullable Future<?> timer;
@@ -42,11 +42,11 @@ final class ServerHandshakeHandler extends FrameHandler {
       Credentials credentials,
       HandlerRegistry handlers,
       EventLoopGroup raftEventLoops,
-      long maxUnansweredBytes) {
+      long maxPendingBytes) {
     this.credentials = credentials;
     this.handlers = handlers;
     this.raftEventLoops = raftEventLoops;
-    this.maxUnansweredBytes = maxUnansweredBytes;
+    this.maxPendingBytes = maxPendingBytes;
   }
 
   @Override
@@ -134,7 +134,7 @@ final class ServerHandshakeHandler extends FrameHandler {
 
   private void startServingPeer(Channel channel, PeerHandshake handshake) {
     if (channel.isActive()) {
-      channel.pipeline().replace(this, null, new PeerRequestHandler(handlers, maxUnansweredBytes));
+      channel.pipeline().replace(this, null, new PeerRequestHandler(handlers, maxPendingBytes));
       Sockets.setMaxFrameBytes(channel.pipeline(), PeerFrame.MAX_FRAME_BYTES);
       handshake.sendProof(channel, PeerHandshake.Side.SERVER);
     }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
-import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCodec;
@@ -22,14 +21,11 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.protocol.FetchPageRequest;
 import io.yardmaster.protocol.Output;
-import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.ScanReplicas;
-import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.FragmentPages;
 import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
@@ -132,63 +128,39 @@ final class ConsistencyCheck {
 
   private CompletableFuture<Map<Long, String>> fetchDigests(
       long nodeId, List<PlacedReplica> replicas) {
-    DigestReader reader =
-        new DigestReader(
-            context.getCluster().storageClient(),
-            context.getImage(),
-            nodeId,
-            ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
-            context.getRemainingTime());
+    MetadataImage image = context.getImage();
+    Duration timeout = context.getRemainingTime();
     ExecuteFragmentRequest.Builder fragment =
         ExecuteFragmentRequest.newBuilder()
-            .setQueryId(reader.queryId())
+            .setQueryId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
             .setPlan(createPlan(replicas))
             .setOutput(Output.newBuilder().setStreamCount(1))
-            .setInlineFirstPage(true)
             .setOutputBufferBytes(OUTPUT_BUFFER_BYTES)
-            .setTimeoutMillis(reader.timeout().toMillis())
+            .setTimeoutMillis(timeout.toMillis())
             .setMemoryLimitBytes(FRAGMENT_MEMORY_BYTES);
-    return reader.readPages(
-        context.getImage().newRequest(nodeId).setExecuteFragment(fragment).build(),
-        new HashMap<>());
+    StorageClient client = context.getCluster().storageClient();
+    FragmentPages.NodeCaller node =
+        request ->
+            client.call(
+                image.getNode(nodeId).getAddress(),
+                Lane.QUERY,
+                image.newRequest(nodeId).mergeFrom(request.build()).build(),
+                timeout);
+    return FragmentPages.readAllBatches(fragment, node).thenApply(ConsistencyCheck::decodeDigests);
   }
 
-  /** Reads the output of one fragment, on the transport's threads. */
-  private record DigestReader(
-      StorageClient client, MetadataImage image, long nodeId, long queryId, Duration timeout) {
-    CompletableFuture<Map<Long, String>> readPages(
-        Request request, Map<Long, String> digestsByTabletId) {
-      return client
-          .call(image.getNode(nodeId).getAddress(), Lane.QUERY, request, timeout)
-          .thenCompose(
-              reply -> {
-                if (reply.getStatus() != Status.OK) {
-                  throw new YardmasterException(
-                      ErrorCode.REPLICA_UNAVAILABLE, reply.getStatus().name());
-                }
-                Page page =
-                    (reply.hasFetchPage() ? reply.getFetchPage() : reply.getExecuteFragment())
-                        .getPage();
-                for (ColumnBatch encoded : page.getBatchesList()) {
-                  Batch batch = BatchCodec.decode(encoded, OUTPUT_TYPES);
-                  for (int row = 0; row < batch.getRowCount(); row++) {
-                    digestsByTabletId.put(
-                        batch.getColumn(0).getLong(row),
-                        "%d rows, hash %016x"
-                            .formatted(
-                                batch.getColumn(1).getLong(row), batch.getColumn(2).getLong(row)));
-                  }
-                }
-                FetchPageRequest.Builder nextPage =
-                    FetchPageRequest.newBuilder()
-                        .setQueryId(queryId)
-                        .setPageIndex(page.getPageIndex() + 1);
-                return page.getLast()
-                    ? CompletableFuture.completedFuture(digestsByTabletId)
-                    : readPages(
-                        image.newRequest(nodeId).setFetchPage(nextPage).build(), digestsByTabletId);
-              });
+  private static Map<Long, String> decodeDigests(List<ColumnBatch> batches) {
+    Map<Long, String> digestsByTabletId = new HashMap<>();
+    for (ColumnBatch encoded : batches) {
+      Batch batch = BatchCodec.decode(encoded, OUTPUT_TYPES);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        digestsByTabletId.put(
+            batch.getColumn(0).getLong(row),
+            "%d rows, hash %016x"
+                .formatted(batch.getColumn(1).getLong(row), batch.getColumn(2).getLong(row)));
+      }
     }
+    return digestsByTabletId;
   }
 
   /** {@code SELECT tablet_id, COUNT(*), SUM(row hash) GROUP BY tablet_id}. */

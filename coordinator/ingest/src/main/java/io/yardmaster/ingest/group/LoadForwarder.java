@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * not one on each. Safety never depends on it: if a forward is not answered, the load is committed
  * here under the same attempt id, and its label lets only one of the two take effect. Thread-safe.
  */
-public final class LoadGatherer implements LoadCommitter {
+public final class LoadForwarder implements LoadCommitter {
   private static final RpcMethod<ForwardedLoad, ForwardReply> FORWARD =
       new RpcMethod<>(
           "ingest.forward", ForwardedLoad.parser(), ForwardReply.parser(), PeerLane.BULK);
@@ -38,7 +38,7 @@ public final class LoadGatherer implements LoadCommitter {
   private final Map<String, PeerWatchdog> watchdogs = new ConcurrentHashMap<>();
 
   /** {@code forwardCommitter} takes the loads that other coordinators send here. */
-  public LoadGatherer(
+  public LoadForwarder(
       TransactionContext context, LoadCommitter localCommitter, LoadCommitter forwardCommitter) {
     this.context = context;
     this.localCommitter = localCommitter;
