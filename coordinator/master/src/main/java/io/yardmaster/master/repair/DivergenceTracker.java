@@ -3,12 +3,16 @@ package io.yardmaster.master.repair;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,8 +37,36 @@ final class DivergenceTracker {
     }
   }
 
+  void recordObservation(Partition partition, Tablet tablet, TabletObservation observation) {
+    for (Replica replica : tablet.replicas()) {
+      long maxVersion = observation.getMaxVersion(replica);
+      // A replica that was quarantined for another cause is removed without an operator.
+      if (maxVersion > partition.committedVersion()
+          && (replica.state() != ReplicaState.QUARANTINED || isDiverged(partition.id(), replica))) {
+        recordDivergence(
+            DivergedReplica.newBuilder()
+                .setPartitionId(partition.id())
+                .setTabletId(tablet.id())
+                .setReplicaId(replica.id())
+                .setNodeId(replica.nodeId())
+                .setMaxVersion(maxVersion)
+                .build());
+      }
+    }
+  }
+
+  List<Replica> listDivergedReplicas(long partitionId, Tablet tablet) {
+    return tablet.replicas().stream().filter(replica -> isDiverged(partitionId, replica)).toList();
+  }
+
+  boolean hasDivergedReplica(long partitionId) {
+    Map<Long, DivergedReplica> replicas = replicasByPartition.get(partitionId);
+    return replicas != null
+        && replicas.values().stream().anyMatch(replica -> isPlaced(term.getImage(), replica));
+  }
+
   /** Raises an alert, and journals {@code replica} if the feature level allows it. Idempotent. */
-  void recordDivergence(DivergedReplica replica) {
+  private void recordDivergence(DivergedReplica replica) {
     replicasByPartition
         .computeIfAbsent(replica.getPartitionId(), _ -> new HashMap<>())
         .put(replica.getReplicaId(), replica);
@@ -53,14 +85,8 @@ final class DivergenceTracker {
     }
   }
 
-  boolean isDiverged(long partitionId, Replica replica) {
+  private boolean isDiverged(long partitionId, Replica replica) {
     return replicasByPartition.getOrDefault(partitionId, Map.of()).containsKey(replica.id());
-  }
-
-  boolean hasDivergedReplica(long partitionId) {
-    Map<Long, DivergedReplica> replicas = replicasByPartition.get(partitionId);
-    return replicas != null
-        && replicas.values().stream().anyMatch(replica -> isPlaced(term.getImage(), replica));
   }
 
   private static boolean isPlaced(MetadataImage image, DivergedReplica replica) {

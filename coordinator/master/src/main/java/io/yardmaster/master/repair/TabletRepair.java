@@ -21,10 +21,8 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
-import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
-import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.CloneReplicaRequest;
@@ -193,7 +191,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       observeReplicas();
       return;
     }
-    recordDivergence(partition, tablet, observation);
+    context.divergence().recordObservation(partition, tablet, observation);
     RepairPlanner planner =
         new RepairPlanner(
             term.getHistory(),
@@ -201,9 +199,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             tablet,
             observation,
             targetVersion,
-            tablet.replicas().stream()
-                .filter(replica -> context.divergence().isDiverged(partition.id(), replica))
-                .toList(),
+            context.divergence().listDivergedReplicas(partition.id(), tablet),
             UnfinishedWrite.indexByPartition(term.getImage()).get(partition.id()),
             this);
     RepairStep step = strategy.apply(planner);
@@ -415,28 +411,6 @@ final class TabletRepair implements RepairPlanner.NodeView {
                   partition.definition().getName(),
                   term.getImage().getTableOf(partition).name(),
                   partition.visibleVersion()));
-    }
-  }
-
-  private void recordDivergence(Partition partition, Tablet tablet, TabletObservation observation) {
-    for (Replica replica : tablet.replicas()) {
-      long maxVersion = observation.getMaxVersion(replica);
-      // A replica that was quarantined for another cause is removed without an operator.
-      boolean isRelevant =
-          replica.state() != ReplicaState.QUARANTINED
-              || context.divergence().isDiverged(partition.id(), replica);
-      if (isRelevant && maxVersion > partition.committedVersion()) {
-        context
-            .divergence()
-            .recordDivergence(
-                DivergedReplica.newBuilder()
-                    .setPartitionId(partition.id())
-                    .setTabletId(tablet.id())
-                    .setReplicaId(replica.id())
-                    .setNodeId(replica.nodeId())
-                    .setMaxVersion(maxVersion)
-                    .build());
-      }
     }
   }
 }

@@ -7,10 +7,12 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.protocol.ReplicaInfo;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicaReplayTest extends ReplayTestBase {
@@ -77,6 +79,40 @@ class ReplicaReplayTest extends ReplayTestBase {
 
     assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(1).id()))).isFalse();
     assertThat(applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(3).id()))).isTrue();
+  }
+
+  @Test
+  void countsRestartedHolderOnlyIfItsStagedRowsetWasObserved() {
+    long txnId = commit(newCommit("a", 1, 2, 3).setPrecommitTimeoutMillis(1)).getTxnId();
+    registerNode(2, "store2", "second");
+    ReplicaChange.Builder removal = newChange(1, 1, 1).setRemoveReplicaId(getReplica(1).id());
+    assertThat(applyChange(removal)).isFalse();
+
+    removal.addStagedRowsetsBuilder().setReplicaId(getReplica(2).id()).addTxnIds(txnId);
+
+    assertThat(applyChange(removal)).isTrue();
+  }
+
+  @Test
+  void listsDivergedReplicaUntilItIsRemovedOrPurged() {
+    for (long nodeId : List.of(1L, 2L)) {
+      apply(
+          JournalRecord.newBuilder()
+              .setDivergedReplica(
+                  DivergedReplica.newBuilder()
+                      .setPartitionId(getPartition("p10").id())
+                      .setReplicaId(getReplica(nodeId).id())));
+    }
+
+    applyChange(newChange(1, 1, 1).setRemoveReplicaId(getReplica(1).id()));
+    assertThat(image.cluster().getDivergedReplicasList())
+        .extracting(DivergedReplica::getReplicaId)
+        .containsExactly(getReplica(2).id());
+
+    execute(
+        Command.newBuilder()
+            .setDropTable(Command.DropTable.newBuilder().setTableId(tableId).setForce(true)));
+    assertThat(image.cluster().getDivergedReplicasList()).isEmpty();
   }
 
   @Test
