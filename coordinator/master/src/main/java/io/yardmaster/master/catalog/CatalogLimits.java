@@ -22,6 +22,8 @@ import java.util.Optional;
  * only grow, and are counted again before they cause a refusal.
  */
 final class CatalogLimits {
+  private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
+
   /** Each ALTER TABLE or GRANT journals the whole definition twice. */
   private static final int MAX_DEFINITION_BYTES = 2 << 20;
 
@@ -67,16 +69,26 @@ final class CatalogLimits {
         new Reservation(
             ReplicaPlacer.countReplicas(after.partitions().tailMap(before.nextId()).values()),
             CatalogSize.estimateAddedBytes(command, before, after));
-    if (!areTotalsExact && findExceededLimit(reservation).isPresent()) {
-      countTotals();
+    // A forced TRUNCATE purges as much as it adds.
+    if (!command.getTruncate().getForce()) {
+      checkTotals(reservation);
     }
-    Optional<YardmasterException> exceededLimit = findExceededLimit(reservation);
-    if (exceededLimit.isPresent()) {
-      throw exceededLimit.get();
-    }
+    reservation.replicaCounts().forEach(this::checkStoredReplicas);
     reservations.add(reservation);
     addToTotals(reservation);
     return reservation;
+  }
+
+  /** Refuses a statement that is too large for any placement, before the work of placing it. */
+  void checkStatementSize(long replicaCount) {
+    int nodeCount = term.getImage().nodes().size();
+    if (replicaCount
+        > Math.min(MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode * Math.max(1, nodeCount))) {
+      throw new YardmasterException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The statement would create %d replicas; the limits are %d for a statement, and max_replicas_per_node=%d on each of %d backends"
+              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode, nodeCount));
+    }
   }
 
   /** Call it once the command is replayed, whatever its outcome. */
@@ -97,41 +109,43 @@ final class CatalogLimits {
     reservation.replicaCounts().forEach(placer::adjustReplicaCount);
   }
 
-  private Optional<YardmasterException> findExceededLimit(Reservation reservation) {
+  private void checkTotals(Reservation reservation) {
+    if (!areTotalsExact && findExceededLimit(reservation).isPresent()) {
+      countTotals();
+    }
+    Optional<String> message = findExceededLimit(reservation);
+    if (message.isPresent()) {
+      throw new YardmasterException(ErrorCode.LIMIT_EXCEEDED, message.get());
+    }
+  }
+
+  private Optional<String> findExceededLimit(Reservation reservation) {
     for (Long2IntMap.Entry entry : reservation.replicaCounts().long2IntEntrySet()) {
-      long nodeId = entry.getLongKey();
-      long addedCount = entry.getIntValue();
-      String address = term.getImage().getNode(nodeId).getAddress();
-      long placedCount = placer.getReplicaCount(nodeId);
-      if (placedCount + addedCount > maxReplicasPerNode) {
+      long placedCount = placer.getReplicaCount(entry.getLongKey());
+      if (placedCount + entry.getIntValue() > maxReplicasPerNode) {
         return Optional.of(
-            new YardmasterException(
-                ErrorCode.LIMIT_EXCEEDED,
-                "Adding %d replicas to the %d of backend %s exceeds max_replicas_per_node=%d. Use fewer buckets or partitions, add backends, or free replicas with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
-                    .formatted(addedCount, placedCount, address, maxReplicasPerNode)));
-      }
-      long storedCount = nodes.getStatus(nodeId).getReplicaCount();
-      if (storedCount + addedCount > STORED_REPLICA_FACTOR * maxReplicasPerNode) {
-        return Optional.of(
-            new YardmasterException(
-                ErrorCode.OVERLOADED,
-                "Adding %d replicas to the %d that backend %s stores exceeds %d times max_replicas_per_node=%d. Retry once it has dropped the purged ones"
-                    .formatted(
-                        addedCount,
-                        storedCount,
-                        address,
-                        STORED_REPLICA_FACTOR,
-                        maxReplicasPerNode)));
+            "Adding %d replicas to the %d of nodeId=%d exceeds max_replicas_per_node=%d. Use fewer buckets or partitions, add backends, or free replicas with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
+                .formatted(
+                    entry.getIntValue(), placedCount, entry.getLongKey(), maxReplicasPerNode));
       }
     }
     if (reservation.byteCount() > Math.max(0, maxCatalogBytes - catalogBytes)) {
       return Optional.of(
-          new YardmasterException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "Adding %d bytes to the catalog's %d exceeds max_catalog_bytes=%d. Drop views, or free tables with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
-                  .formatted(reservation.byteCount(), catalogBytes, maxCatalogBytes)));
+          "Adding %d bytes to the catalog's %d exceeds max_catalog_bytes=%d. Drop views, or free tables with DROP ... FORCE or DROP CATALOG RECYCLE BIN"
+              .formatted(reservation.byteCount(), catalogBytes, maxCatalogBytes));
     }
     return Optional.empty();
+  }
+
+  private void checkStoredReplicas(long nodeId, int addedCount) {
+    long storedCount = nodes.getStatus(nodeId).getReplicaCount();
+    if (storedCount + addedCount > STORED_REPLICA_FACTOR * maxReplicasPerNode) {
+      throw new YardmasterException(
+          ErrorCode.OVERLOADED,
+          "Adding %d replicas to the %d that nodeId=%d stores exceeds %d times max_replicas_per_node=%d. Retry once it has dropped the purged ones"
+              .formatted(
+                  addedCount, storedCount, nodeId, STORED_REPLICA_FACTOR, maxReplicasPerNode));
+    }
   }
 
   /** A bin that is not full accepts an object of any size, so no table is too large to recover. */

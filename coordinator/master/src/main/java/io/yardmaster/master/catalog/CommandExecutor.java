@@ -34,8 +34,6 @@ import java.util.stream.Stream;
 public final class CommandExecutor {
   private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
 
-  private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
-
   private final Term term;
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
@@ -201,12 +199,7 @@ public final class CommandExecutor {
       }
       replicaCount += (long) bucketCount * definition.getReplicationFactor();
     }
-    if (replicaCount > MAX_REPLICAS_PER_COMMAND) {
-      throw new YardmasterException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The statement would create %d replicas; the limit is %d"
-              .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND));
-    }
+    limits.checkStatementSize(replicaCount);
     return placer.placePartitions(table, bucketCounts);
   }
 }

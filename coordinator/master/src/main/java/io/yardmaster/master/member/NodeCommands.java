@@ -34,6 +34,7 @@ public final class NodeCommands {
   /** Covers an fsync on a busy node. */
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration COMPACTION_LIMIT_DELAY = Duration.ofMillis(500);
 
   private final Term term;
@@ -138,7 +139,12 @@ public final class NodeCommands {
   }
 
   private ReplicaCommandQueue getQueue(long nodeId) {
-    return queuesByNode.computeIfAbsent(nodeId, (long _) -> new ReplicaCommandQueue(term, nodeId));
+    return queuesByNode.computeIfAbsent(
+        nodeId,
+        (long _) ->
+            new ReplicaCommandQueue(
+                () -> term.newRequest(nodeId),
+                (request, callback) -> term.callNode(request, BATCH_TIMEOUT, callback)));
   }
 
   private static ReplicaKey toKey(ReplicaInfo replica) {

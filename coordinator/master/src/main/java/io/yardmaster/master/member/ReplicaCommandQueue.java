@@ -1,11 +1,9 @@
 package io.yardmaster.master.member;
 
 import com.google.protobuf.MessageLite;
-import io.yardmaster.master.term.Term;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends the commands that create and drop replicas to one node in small batches. A node executes a
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
  * Commands take turns, so a large statement delays neither repair nor a load's new partition.
  */
 final class ReplicaCommandQueue {
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
   private static final int MAX_BATCH_REPLICA_COUNT = 256;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
@@ -53,14 +52,16 @@ final class ReplicaCommandQueue {
     }
   }
 
-  private final Term term;
-  private final long nodeId;
+  private final Supplier<Request.Builder> requestFactory;
+  private final BiConsumer<Request.Builder, Consumer<Reply>> sender;
   private final Queue<PendingCommand<?>> commands = new ArrayDeque<>();
   private int batchesInFlight;
 
-  ReplicaCommandQueue(Term term, long nodeId) {
-    this.term = term;
-    this.nodeId = nodeId;
+  ReplicaCommandQueue(
+      Supplier<Request.Builder> requestFactory,
+      BiConsumer<Request.Builder, Consumer<Reply>> sender) {
+    this.requestFactory = requestFactory;
+    this.sender = sender;
   }
 
   /** {@code callback} gets the results of all answered batches, and the status of the last one. */
@@ -75,10 +76,10 @@ final class ReplicaCommandQueue {
   private void sendBatches() {
     while (batchesInFlight < MAX_BATCHES_IN_FLIGHT && !commands.isEmpty()) {
       PendingCommand<?> command = commands.remove();
-      Request.Builder request = term.newRequest(nodeId);
+      Request.Builder request = requestFactory.get();
       command.addNextBatch(request);
       batchesInFlight++;
-      term.callNode(request, TIMEOUT, reply -> handleReply(command, reply));
+      sender.accept(request, reply -> handleReply(command, reply));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.yardmaster.query.plan;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.common.ErrorCode;
@@ -11,13 +10,11 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +35,6 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
 
   /** A scan returns about 1 MiB at a time, so longer values come in batches of fewer rows. */
   private static final int STORED_STRING_BYTES = Types.MAX_STRING_BYTES / Batch.TARGET_ROW_COUNT;
-
-  /** Shorter strings are not tracked when many rows share them. */
-  private static final int LONG_STRING_BYTES = 8 * STORED_STRING_BYTES;
-
-  private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
-      ImmutableSet.of("case", "if", "coalesce", "ifnull");
 
   /** Throws {@code MEMORY_LIMIT} or {@code LIMIT_EXCEEDED} if the plan must not run. */
   public void checkLimits() {
@@ -92,9 +83,6 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
     /** By output column: a bound on the bytes of a string, or 0 for another type. */
     long[] lengths = {};
 
-    /** The bytes of each output row that all rows of a batch may share, as they do a constant. */
-    long sharedBytesPerRow;
-
     Subtree(LogicalPlan plan, Catalog catalog) {
       for (LogicalPlan input : plan.getInputs()) {
         addInput(new Subtree(input, catalog), plan instanceof LogicalPlan.UnionAll);
@@ -107,72 +95,25 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
         case LogicalPlan.Values values ->
             lengths = measureLengths(values.rows(), values.types().size());
         case LogicalPlan.Filter filter -> addPredicate(filter.predicate());
-        case LogicalPlan.Project project -> {
-          lengths = addExpressions(project.expressions());
-          sharedBytesPerRow = sumSharedBytes(project.expressions());
-        }
+        case LogicalPlan.Project project -> lengths = addExpressions(project.expressions());
         case LogicalPlan.Join join -> {
           addPredicate(join.residual());
-          copySharedStrings();
-          lengths = retainStringColumns(join.types(), column -> lengths[column]);
-          // One row of either side may be joined with a whole batch of the other.
-          sharedBytesPerRow =
-              Arrays.stream(lengths).filter(length -> length > LONG_STRING_BYTES).sum();
+          lengths = Arrays.copyOf(lengths, join.types().size());
         }
-        case LogicalPlan.Sort sort -> {
-          if (!sort.keys().isEmpty()) {
-            copySharedStrings();
-          }
-        }
-        case LogicalPlan.UnionAll _ -> {}
+        case LogicalPlan.Sort _, LogicalPlan.UnionAll _ -> {}
         case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
-          copySharedStrings();
+          // They select or concatenate their input, and the engine counts their memory.
           long maxLength = Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max);
-          lengths = retainStringColumns(plan.types(), _ -> maxLength);
+          lengths = new long[plan.types().size()];
+          Arrays.fill(lengths, maxLength);
         }
       }
-    }
-
-    /** An operator that stores its input copies a whole batch before it checks its memory limit. */
-    private void copySharedStrings() {
-      memoryBytes += sharedBytesPerRow * Batch.TARGET_ROW_COUNT;
-      sharedBytesPerRow = 0;
-    }
-
-    /** Most functions copy their result into a bounded vector, but a conditional one need not. */
-    private long sumSharedBytes(List<Expr> outputs) {
-      long byteCount = 0;
-      for (int column = 0; column < lengths.length; column++) {
-        if (lengths[column] > LONG_STRING_BYTES && mayBeShared(outputs.get(column))) {
-          byteCount += lengths[column];
-        }
-      }
-      return byteCount;
-    }
-
-    private boolean mayBeShared(Expr expression) {
-      return Types.isString(expression.type())
-          && switch (expression) {
-            case Expr.Constant constant ->
-                StringLengths.measureConstant(constant) > LONG_STRING_BYTES;
-            case Expr.ColumnReference _ -> sharedBytesPerRow > 0;
-            case Expr.Call call ->
-                CONDITIONAL_FUNCTIONS.contains(call.function())
-                    && call.arguments().stream().anyMatch(this::mayBeShared);
-          };
-    }
-
-    private static long[] retainStringColumns(List<DataType> types, IntToLongFunction getLength) {
-      long[] lengths = new long[types.size()];
-      Arrays.setAll(
-          lengths, column -> Types.isString(types.get(column)) ? getLength.applyAsLong(column) : 0);
-      return lengths;
     }
 
     /** The branches of a union run one after the other. */
     private void addInput(Subtree input, boolean isUnionBranch) {
       stepsPerRow = Math.max(stepsPerRow, input.stepsPerRow);
-      sharedBytesPerRow = Math.max(sharedBytesPerRow, input.sharedBytesPerRow);
+
       memoryBytes =
           isUnionBranch
               ? Math.max(memoryBytes, input.memoryBytes)
@@ -206,11 +147,13 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
           lengthsById.put(column.getColumn().getColumnId(), column.getMaxLength());
         }
       }
-      return retainStringColumns(
-          scan.types(),
-          column ->
+      long[] lengths = new long[scan.columns().size()];
+      Arrays.setAll(
+          lengths,
+          index ->
               lengthsById.getOrDefault(
-                  scan.columns().get(column).getColumnId(), STORED_STRING_BYTES));
+                  scan.columns().get(index).getColumnId(), STORED_STRING_BYTES));
+      return lengths;
     }
 
     /** Rows that are computed on demand, such as those of a listing, count as stored ones. */

@@ -67,6 +67,15 @@ class CatalogLimitTest {
   }
 
   @Test
+  void truncatesLoadedTableAtTheLimitOnlyWithForce() {
+    createTable("staging", "", 600);
+    assertThat(loadDays("staging", 0, 1, "")).isEqualTo("OK");
+
+    assertRefused("TRUNCATE TABLE d.staging", "max_replicas_per_node=1000");
+    executeSql("TRUNCATE TABLE d.staging FORCE");
+  }
+
+  @Test
   void limitsReplicasOfConcurrentStatements() {
     List<Future<?>> statements = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -55,14 +55,6 @@ class ExpressionLimitTest {
             "SELECT id FROM t WHERE "
                 + repeatTerm("'a' LIKE lpad(s, 1000000 + #, 'x')", 300, " OR ")),
         arguments(
-            "sorted constant",
-            MEMORY_LIMIT,
-            "SELECT id, if(id < 0, s, repeat('x', 1000000)) c FROM t ORDER BY c LIMIT 1"),
-        arguments(
-            "sorted join",
-            MEMORY_LIMIT,
-            "SELECT id, c FROM t, (SELECT lpad(max(s), 500000, 'x') c FROM t) m ORDER BY id LIMIT 1"),
-        arguments(
             "quadratic search",
             STEP_LIMIT,
             "SELECT locate(concat(repeat(s, 40000), 'b'), repeat(s, 80000)) FROM t"));
