@@ -17,7 +17,7 @@ queryTerm
   ;
 
 select
-  : 'SELECT' setQuantifier? selectItem (',' selectItem)*
+  : 'SELECT' setQuantifier? ('SQL_CACHE' | 'SQL_NO_CACHE')? selectItem (',' selectItem)*
     ('FROM' ('DUAL' | joinedRelation (',' joinedRelation)*))?
     ('WHERE' where=expression)?
     ('GROUP' 'BY' groupBy)?
@@ -165,8 +165,8 @@ unreservedWord
      | 'FROM' | 'FULL' | 'GROUP' | 'HAVING' | 'IN' | 'INNER' | 'INTERSECT' | 'INTERVAL' | 'INTO' | 'IS'
      | 'JOIN' | 'LEADING' | 'LEFT' | 'LIKE' | 'LIMIT' | 'LOCALTIME' | 'LOCALTIMESTAMP' | 'MINUS' | 'MOD'
      | 'NATURAL' | 'NOT' | 'NULL' | 'ON' | 'OR' | 'ORDER' | 'OUTER' | 'OVER' | 'PARTITION' | 'REGEXP'
-     | 'RIGHT' | 'RLIKE' | 'SELECT' | 'SEPARATOR' | 'SET' | 'THEN' | 'TRAILING' | 'TRUE' | 'UNION'
-     | 'USING' | 'VALUES' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH' | 'XOR'
+     | 'RIGHT' | 'RLIKE' | 'SELECT' | 'SEPARATOR' | 'SET' | 'SQL_CACHE' | 'SQL_NO_CACHE' | 'THEN' | 'TRAILING'
+     | 'TRUE' | 'UNION' | 'USING' | 'VALUES' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH' | 'XOR'
      | '(' | ')' | '[' | ']' | ',' | '.' | ';' | '?' | '@' | ':=' | '=' | '<=>' | '<>' | '!=' | '<' | '<='
      | '>' | '>=' | '+' | '-' | '*' | '/' | '%' | '^' | '~' | '!' | '&' | '|' | '&&' | '||' | '<<' | '>>'
      | '->' | '->>'

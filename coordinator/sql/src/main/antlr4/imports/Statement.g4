@@ -215,6 +215,7 @@ tableChange
   | 'RENAME' 'PARTITION' name=identifier 'TO'? newName=identifier                #renamePartition
   | 'RENAME' 'TO'? identifier                                                    #renameTable
   | 'REPLACE' 'WITH' 'TABLE' identifier propertiesClause?                        #replaceTable
+  | ('DISABLE' | 'ENABLE') 'KEYS'                                                #toggleIndexes
   ;
 
 // Users, roles and privileges

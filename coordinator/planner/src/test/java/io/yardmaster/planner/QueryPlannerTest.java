@@ -19,6 +19,13 @@ class QueryPlannerTest {
   private final PlannerFixture fixture = new PlannerFixture();
 
   @Test
+  void storedViewKeepsSkippingItsExecutableComment() {
+    fixture.session.createView("freight.old", "select hub from hubs /*! where hub = 1 */ limit 5");
+
+    assertThat(fixture.describePlan("select * from old")).isEqualTo("Sort(hubs[hub])");
+  }
+
+  @Test
   void letsAVirtualTableSkipTheRowsThatItsFilterExcludes() {
     List<NamedColumn> columns =
         List.of(new NamedColumn("name", Types.STRING), new NamedColumn("hub", Types.INT));

@@ -64,9 +64,17 @@ public final class SqlText {
     this.parameterTokenIndexes = parameterTokenIndexes;
   }
 
-  /** Fails only if {@code sql} exceeds {@link SqlLimits}; invalid characters fail the parser. */
+  /**
+   * Tokenizes a client's text, with the contents of its executable comments. Fails if one is not
+   * terminated or {@code sql} exceeds {@link SqlLimits}; invalid characters fail the parser.
+   */
   public static SqlText tokenize(String sql) {
     SqlLimits.checkLimit("the text length", sql.length(), SqlLimits.MAX_TEXT_LENGTH);
+    return tokenizeStored(ExecutableComments.removeDelimiters(sql));
+  }
+
+  /** Tokenizes text from the catalog. Its comments were all skipped when it was stored. */
+  public static SqlText tokenizeStored(String sql) {
     SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
     List<Token> tokens = new ArrayList<>();
     IntStream.Builder parameterTokenIndexes = IntStream.builder();

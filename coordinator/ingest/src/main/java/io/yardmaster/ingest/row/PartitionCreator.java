@@ -15,9 +15,10 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -38,17 +39,16 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
     Table table = getImage().catalog().getTable(tableId);
     AutomaticPartitioning partitioning = new AutomaticPartitioning(table);
     LongSet retainedIds = new LongOpenHashSet(usedPartitionIds);
-    List<PartitionDefinition> missing = new ArrayList<>();
-    for (PartitionDefinition definition :
-        keys.stream()
-            .flatMap(key -> partitioning.definePartition(key).stream())
-            .distinct()
-            .toList()) {
+    Set<PartitionDefinition> generated = new LinkedHashSet<>();
+    for (PartitionKey key : keys) {
       table
           .partitions()
-          .findConflicting(definition)
-          .ifPresentOrElse(entry -> retainedIds.add(entry.id()), () -> missing.add(definition));
+          .findByKey(key)
+          .ifPresentOrElse(
+              entry -> retainedIds.add(entry.id()),
+              () -> partitioning.definePartition(key).ifPresent(generated::add));
     }
+    List<PartitionDefinition> missing = table.partitions().findMissing(List.copyOf(generated));
     if (missing.isEmpty()) {
       return table.partitions();
     }

@@ -66,8 +66,8 @@ final class BindingContext {
 
   /** Tokenizes twice, so that a statement holds no tokens while it waits for their memory. */
   Query parseView(String queryText) {
-    session.reserveViewMemory(InsertRows.countTreeTokens(SqlText.tokenize(queryText)));
-    return parser.parseQuery(SqlText.tokenize(queryText));
+    session.reserveViewMemory(InsertRows.countTreeTokens(SqlText.tokenizeStored(queryText)));
+    return parser.parseQuery(SqlText.tokenizeStored(queryText));
   }
 
   /** Looks a relation up, and records that the plan depends on the result. */

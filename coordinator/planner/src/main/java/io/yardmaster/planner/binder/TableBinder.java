@@ -118,10 +118,7 @@ final class TableBinder {
           new Field(
               List.of(source.database(), source.name()),
               definition.getName(),
-              new ColumnReference(
-                  columns.size(),
-                  SqlTypes.withFractionDigits(
-                      definition.getColumn().getType(), definition.getDatetimePrecision())),
+              new ColumnReference(columns.size(), SqlTypes.getColumnType(definition)),
               new ResultColumn.Origin(source.database(), source.name(), definition),
               definition.getHidden() ? Field.Visibility.NOT_IN_STAR : Field.Visibility.VISIBLE));
       columns.add(definition.getColumn());

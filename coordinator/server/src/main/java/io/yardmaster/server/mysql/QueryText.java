@@ -7,21 +7,12 @@ import io.netty.buffer.ByteBuf;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.session.CharacterSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The SQL of one command, with the character set from which it was decoded. */
 record QueryText(SqlText text, CharacterSet characterSet) {
-  /** Other versioned comments are skipped, but a dump declares its encoding with this one. */
-  private static final Pattern VERSIONED_SET_NAMES =
-      Pattern.compile(
-          "\\s*+/\\*!\\d*+\\s*+(SET NAMES [\\w ]++)\\*/[\\s;]*+", Pattern.CASE_INSENSITIVE);
-
   static QueryText decode(ByteBuf payload, CharacterSet characterSet) {
-    String sql = WireFormat.decodeText(payload, characterSet);
-    Matcher comment = VERSIONED_SET_NAMES.matcher(sql);
     return new QueryText(
-        SqlText.tokenize(comment.matches() ? comment.group(1) : sql), characterSet);
+        SqlText.tokenize(WireFormat.decodeText(payload, characterSet)), characterSet);
   }
 
   /**

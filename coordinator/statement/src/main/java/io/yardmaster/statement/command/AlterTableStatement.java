@@ -17,6 +17,7 @@ import io.yardmaster.sql.grammar.SqlParser.RenamePartitionContext;
 import io.yardmaster.sql.grammar.SqlParser.RenameTableContext;
 import io.yardmaster.sql.grammar.SqlParser.ReplaceTableContext;
 import io.yardmaster.sql.grammar.SqlParser.TableChangeContext;
+import io.yardmaster.sql.grammar.SqlParser.ToggleIndexesContext;
 import io.yardmaster.statement.definition.DefinitionEditor;
 import io.yardmaster.statement.definition.PartitionDecoder;
 import io.yardmaster.statement.security.Privilege;
@@ -66,6 +67,7 @@ public final class AlterTableStatement {
       case RenamePartitionContext rename ->
           renamePartition(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
       case RenameTableContext rename -> renameTable(decodeIdentifier(rename.identifier()));
+      case ToggleIndexesContext _ -> {} // Dumps have it, and there is no secondary index.
       default -> replaceTable((ReplaceTableContext) change);
     }
   }

@@ -20,6 +20,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.planner.context.NamedColumn;
+import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.KeyModel;
@@ -180,7 +181,7 @@ public final class UpdateStatements {
     List<NamedColumn> columns =
         Lists.transform(
             table.getColumnsList(),
-            column -> new NamedColumn(column.getName(), column.getColumn().getType()));
+            column -> new NamedColumn(column.getName(), SqlTypes.getColumnType(column)));
     try {
       return Optional.of(queries.compilePredicate(context, condition, qualifier, columns));
     } catch (YardmasterException e) {

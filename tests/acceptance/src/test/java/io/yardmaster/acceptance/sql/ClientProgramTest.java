@@ -4,8 +4,11 @@ import static io.yardmaster.acceptance.sql.ClientProcess.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.testing.ProgramResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +47,51 @@ class ClientProgramTest {
     assertThat(output)
         .contains("id\thub\n1\tDUB\n2\tNULL\n", "5.7.99 Yardmaster")
         .doesNotContain("ERROR");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void dumpWithViewsRestoresCompletely(CommandLineClient client) throws Exception {
+    String program = client.findProgram(directory);
+    String dumpProgram = client == CommandLineClient.MARIADB ? "mariadb-dump" : program + "dump";
+    Path dump = directory.resolve("dump.sql");
+    TestDatabase copy = TestDatabase.create();
+    runClient(
+        program,
+        database,
+        """
+        CREATE TABLE t (id INT, note TEXT) DISTRIBUTED BY HASH (id) BUCKETS 1;
+        INSERT INTO t VALUES (1, '/*! a */'), (2, '*/');
+        CREATE VIEW second AS SELECT id, note FROM t WHERE note <> '*/';
+        CREATE VIEW first (text) AS SELECT note FROM second;
+        """);
+
+    runClient(
+        dumpProgram,
+        database,
+        "",
+        "--skip-lock-tables",
+        "--skip-add-locks",
+        "--no-tablespaces",
+        "--result-file=" + dump);
+    runClient(program, copy, Files.readString(dump));
+
+    assertThat(runClient(program, copy, "SELECT * FROM first")).isEqualTo("text\n/*! a */\n");
+  }
+
+  @CanIgnoreReturnValue
+  private String runClient(String program, TestDatabase target, String input, String... options) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                program,
+                "--no-defaults",
+                "--host=" + address.getHost(),
+                "--port=" + address.getPort(),
+                "--user=root"));
+    command.addAll(List.of(options));
+    command.add(target.name());
+    return ProgramResult.runProgram(input, command).requireSuccess();
   }
 
   @Test
