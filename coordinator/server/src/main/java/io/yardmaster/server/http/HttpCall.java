@@ -1,8 +1,5 @@
 package io.yardmaster.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -40,13 +37,12 @@ public record HttpCall(
     return Optional.ofNullable(headers.get(lowerCaseName));
   }
 
-  /** Netty maps each byte of a value to one character, whereas clients send UTF-8. */
   static Map<String, String> decodeHeaders(HttpHeaders headers) {
     Map<String, String> decoded = new HashMap<>();
     for (Map.Entry<String, String> header : headers) {
       decoded.merge(
           header.getKey().toLowerCase(Locale.ROOT),
-          new String(header.getValue().getBytes(ISO_8859_1), UTF_8),
+          RequestDecoder.decodeHeaderValue(header.getValue()),
           (earlier, later) -> earlier.equals(later) ? earlier : earlier + ", " + later);
     }
     return decoded;

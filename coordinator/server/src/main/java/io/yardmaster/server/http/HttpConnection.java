@@ -44,6 +44,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A request that is on its way when the server starts to drain has this long to arrive. */
   private static final long DRAIN_GRACE_MILLIS = 250;
 
+  /** The loads that fit in one socket read of 64 KiB. Above this, the connection is closed. */
+  private static final int MAX_PIPELINE_DEPTH = 512;
+
   private enum State {
     RECEIVING,
     HANDLING,
@@ -72,6 +75,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
 
   private @Nullable Exchange current;
+  private int queuedRequestCount;
   private boolean draining;
   private boolean inputEnded;
 
@@ -88,6 +92,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest && ++queuedRequestCount > MAX_PIPELINE_DEPTH) {
+      channel.close();
+    }
     unprocessed.add((HttpObject) message);
     processMessages();
   }
@@ -131,6 +138,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .writeAndFlush(reply.withHeader("connection", "close").toResponse())
           .addListener(ChannelFutureListener.CLOSE);
     } else if (message instanceof HttpRequest request) {
+      queuedRequestCount--;
       startExchange(request);
     } else if (message instanceof HttpContent content && current != null) {
       boolean last = content instanceof LastHttpContent;
@@ -212,6 +220,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     exchange.state = State.REPLYING;
     exchange.body.fail("The request has been answered");
     FullHttpResponse response = reply.toResponse();
+    if (exchange.request.method().equals(HttpMethod.HEAD)) {
+      response.content().clear();
+    }
     exchange.keepAlive = !draining && allowsKeepAlive && HttpUtil.isKeepAlive(exchange.request);
     HttpUtil.setKeepAlive(
         response.headers(), exchange.request.protocolVersion(), exchange.keepAlive);

@@ -8,9 +8,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -33,9 +31,6 @@ public final class HttpServer implements AutoCloseable {
 
   /** The header columns of a wide table is long. */
   private static final int MAX_HEADER_BYTES = 32 * 1024;
-
-  /** The loads that fit in one socket read of 64 KiB. Above this, Netty closes the connection. */
-  private static final int MAX_PIPELINE_DEPTH = 512;
 
   private final HttpRouter router;
   private final Optional<SslContext> tls;
@@ -97,19 +92,13 @@ public final class HttpServer implements AutoCloseable {
                 tlsRequired
                     ? context.newHandler(channel.alloc())
                     : new OptionalSslHandler(context)));
-    HttpDecoderConfig decoding =
-        new HttpDecoderConfig()
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(RequestBody.MAX_BUFFERED_BYTES)
-            // Loaders send a control character such as 0x01 as the value of column_separator.
-            .setHeadersFactory(
-                DefaultHttpHeadersFactory.headersFactory().withValueValidation(false));
     // Otherwise idle pooled connections would lock out all other clients after a burst.
     Budget budget = connections.getBudget();
     boolean allowsKeepAlive = budget.getFreeAmount() >= Math.ceilDiv(budget.getLimit(), 10);
     pipeline.addLast(
         new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
-        new HttpServerCodec(decoding, MAX_PIPELINE_DEPTH),
+        new RequestDecoder(MAX_HEADER_BYTES),
+        new HttpResponseEncoder(),
         new HttpConnection(channel, router, allowsKeepAlive, permit::markAuthenticated));
   }
 }

@@ -42,6 +42,10 @@ class HttpServerTest {
     router.addRoute("PUT", "/count/{name}", this::countBytes);
     router.addRoute(
         "GET",
+        "/echo",
+        call -> HttpReply.ofText(200, call.findHeader("value").orElseThrow()).toFuture());
+    router.addRoute(
+        "GET",
         "/health",
         task -> Thread.ofPlatform().start(task),
         _ -> HttpReply.ofText(200, "healthy").toFuture());
@@ -163,6 +167,31 @@ class HttpServerTest {
     sendText("GET /health HTTP/1.1\r\nSec-Fetch-Site: cross-site\r\n" + CLOSE);
 
     assertThat(readUntilClosed()).endsWith("healthy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u0001", "\u001E", "\u001F\u001F", "|\u001F", "\f", "þ"})
+  void keepsControlCharactersOfAHeaderValue(String value) throws IOException {
+    sendText("GET /echo HTTP/1.1\r\nvalue: " + value + "\r\n" + CLOSE);
+
+    assertThat(readUntilClosed()).endsWith("\r\n\r\n" + value);
+  }
+
+  @Test
+  void answersHeadWithoutABody() throws IOException {
+    sendText("HEAD /health HTTP/1.1\r\n" + CLOSE);
+
+    assertThat(readUntilClosed()).contains("content-length: 7").endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void closesConnectionAfterARequestWithTwoFramings() throws IOException {
+    sendText(
+        PUT
+            + "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\nGET /health HTTP/1.1\r\n"
+            + CLOSE);
+
+    assertThat(readUntilClosed()).startsWith("HTTP/1.1").doesNotContain("healthy");
   }
 
   @Test

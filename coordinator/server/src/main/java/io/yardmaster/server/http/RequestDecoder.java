@@ -1,0 +1,63 @@
+package io.yardmaster.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
+
+/**
+ * Decodes requests whose header values may have control characters, since loaders send one such as
+ * 0x01 or 0x1F as the value of {@code column_separator}.
+ *
+ * <p>Even without validation, Netty refuses a value that starts with a control character which Java
+ * counts as white space. So that byte is masked with one that UTF-8 never uses.
+ */
+final class RequestDecoder extends HttpRequestDecoder {
+  private static final String MASKED_CHARACTERS = "\u000B\f\u001C\u001D\u001E\u001F";
+  private static final int FIRST_MASK = 0xF5;
+
+  RequestDecoder(int maxHeaderBytes) {
+    super(
+        new HttpDecoderConfig()
+            .setMaxHeaderSize(maxHeaderBytes)
+            .setMaxChunkSize(RequestBody.MAX_BUFFERED_BYTES)
+            .setHeadersFactory(
+                DefaultHttpHeadersFactory.headersFactory().withValueValidation(false)));
+  }
+
+  /** Netty maps each byte of a value to one character, whereas clients send UTF-8. */
+  static String decodeHeaderValue(String value) {
+    byte[] bytes = value.getBytes(ISO_8859_1);
+    int maskIndex = value.isEmpty() ? -1 : value.charAt(0) - FIRST_MASK;
+    if (maskIndex >= 0 && maskIndex < MASKED_CHARACTERS.length()) {
+      bytes[0] = (byte) MASKED_CHARACTERS.charAt(maskIndex);
+    }
+    return new String(bytes, UTF_8);
+  }
+
+  /** Netty calls this with its own copy of the header line, before it reads the value. */
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    int index = start + length + ":".length();
+    while (index < line.length && (line[index] == ' ' || line[index] == '\t')) {
+      index++;
+    }
+    int maskIndex = index < line.length ? MASKED_CHARACTERS.indexOf(line[index]) : -1;
+    if (maskIndex >= 0) {
+      line[index] = (byte) (FIRST_MASK + maskIndex);
+    }
+    return super.splitHeaderName(line, start, length);
+  }
+
+  /** A proxy may have framed this request differently, so no other may follow it (RFC 9112). */
+  @Override
+  protected void handleTransferEncodingChunkedWithContentLength(HttpMessage message) {
+    super.handleTransferEncodingChunkedWithContentLength(message);
+    HttpUtil.setKeepAlive(message, false);
+  }
+}
