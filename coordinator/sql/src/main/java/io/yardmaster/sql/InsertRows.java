@@ -3,6 +3,7 @@ package io.yardmaster.sql;
 import static io.yardmaster.sql.SqlText.LEFT_PARENTHESIS;
 import static io.yardmaster.sql.SqlText.RIGHT_PARENTHESIS;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertValueContext;
@@ -90,11 +91,25 @@ public final class InsertRows implements ParseTreeListener {
 
   private @Nullable SqlExpression convertValue(InsertValueContext value) {
     if (value.number != null) {
-      return new SqlExpression.Constant(value.getText()); // The load parses it for its column.
+      // The load parses it for its column.
+      return new SqlExpression.Constant(
+          formatNumber(value.number.getText(), !value.start.equals(value.number)));
     }
     if (value.STRING_LITERAL() != null) {
       return new SqlExpression.Constant(Syntax.decodeString(value.start));
     }
     return value.expression() == null ? null : trees.buildExpression(value.expression());
+  }
+
+  /**
+   * Returns the text of the number's value, which a text column stores: 007 is 7, and .5 is 0.5.
+   */
+  private static String formatNumber(String literal, boolean negative) {
+    String digits =
+        CharMatcher.is('.').trimTrailingFrom(CharMatcher.is('0').trimLeadingFrom(literal));
+    String magnitude = digits.isEmpty() || digits.startsWith(".") ? "0" + digits : digits;
+    return negative && CharMatcher.inRange('1', '9').matchesAnyOf(digits)
+        ? "-" + magnitude
+        : magnitude;
   }
 }

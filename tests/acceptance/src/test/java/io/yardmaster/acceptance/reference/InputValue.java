@@ -36,17 +36,18 @@ record InputValue(String text, boolean quoted, String referenceSql) {
         choose(random, List.of("", "", "", "-", "-", "+", "00"))
             + magnitude
             + (hasExponent ? "e" + random.nextInt(-3, 4) : "");
-    return random.nextBoolean() ? ofText(text) : new InputValue(text, false, text);
+    return hasExponent || random.nextBoolean() ? ofText(text) : new InputValue(text, false, text);
   }
 
   static InputValue generateTime(RandomGenerator random) {
     if (random.nextInt(10) == 0) {
       return ofText(choose(random, MALFORMED_TIMES));
     }
+    // Outside these years, MariaDB's convert_tz returns its argument.
     String date =
         choose(random, List.of("%d-%02d-%02d", "%d-%02d-%02d", "%d/%d/%d"))
             .formatted(
-                random.nextInt(1969, 2040),
+                random.nextInt(1971, 2038),
                 random.nextInt(1, 13),
                 choose(random, List.of(1, 28, 31)));
     String time =

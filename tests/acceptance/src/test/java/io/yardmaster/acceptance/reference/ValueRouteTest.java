@@ -126,7 +126,11 @@ class ValueRouteTest {
         if (type == ColumnType.VARCHAR && route.compareTo(WriteRoute.INSERT) < 0) {
           expected = value.text().length() <= 24 ? value.text() : null; // A file has only text.
         }
-        compareOutcome(route + " of " + value.toSql(), stored.get(id), expected);
+        String actual = stored.get(id);
+        if (type == ColumnType.DOUBLE && Objects.equals(actual, "-0")) {
+          actual = "0"; // The two are equal, and MariaDB prints no sign.
+        }
+        compareOutcome(route + " of " + value.toSql(), actual, expected);
       }
     }
   }
