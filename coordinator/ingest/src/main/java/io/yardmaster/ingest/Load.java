@@ -4,6 +4,9 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.ingest.lookup.CheckedStream;
+import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -13,13 +16,13 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.RowBuffer;
-import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.proto.LoadLabel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +44,17 @@ public final class Load implements AutoCloseable {
   private final RowConverter converter;
   private final PartitionRouter router;
   private final TransactionContext context;
+  private final KeyLookup lookup;
   private final LoadCommitter committer;
   private final LoadMemory memory;
   private final EndListener endListener;
   private final long startNanos;
   private final RowBuffer buffer;
+  private final LocalDateTime localStartTime;
+  private final Optional<NewKeyRule> newKeyRule;
   private final LongSet partitionIds = new LongOpenHashSet(2);
   private long tabletCount;
-  private @Nullable StreamingTransaction stream;
+  private @Nullable CheckedStream stream;
   private boolean ended;
 
   Load(
@@ -56,7 +62,7 @@ public final class Load implements AutoCloseable {
       LoadLabel label,
       RowConverter converter,
       PartitionRouter router,
-      TransactionContext context,
+      KeyLookup lookup,
       LoadCommitter committer,
       LoadMemory memory,
       EndListener endListener) {
@@ -64,12 +70,23 @@ public final class Load implements AutoCloseable {
     this.label = label;
     this.converter = converter;
     this.router = router;
-    this.context = context;
+    this.lookup = lookup;
+    context = lookup.context();
     this.committer = committer;
     this.memory = memory;
     this.endListener = endListener;
     startNanos = context.loop().nanoTime();
     buffer = new RowBuffer(converter.getSchema());
+    localStartTime = LocalDateTime.ofInstant(converter.getStartTime(), request.timeZone());
+    // An UPDATE has read its keys already.
+    newKeyRule =
+        request.commitOptions().readVersions().isEmpty()
+            ? NewKeyRule.find(
+                request.table(),
+                converter.getSchema(),
+                localStartTime,
+                request.commitOptions().twoPhase())
+            : Optional.empty();
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -124,6 +141,7 @@ public final class Load implements AutoCloseable {
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */
   public void appendConvertedRows(Batch rows, RowSelection selection) {
+    newKeyRule.ifPresent(rule -> lookup.rejectNewKeys(rule, rows, selection, createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
   }
 
@@ -137,7 +155,8 @@ public final class Load implements AutoCloseable {
                     buffer.takeRows(),
                     label,
                     request.commitOptions(),
-                    createDeadline()))
+                    createDeadline(),
+                    newKeyRule.isPresent() ? localStartTime : null))
             : stream.commit(buffer.takeRows(), label, this::createDeadline);
     memory.finishInput();
     return endWith(result);
@@ -171,7 +190,8 @@ public final class Load implements AutoCloseable {
     }
     if (memory.isChunkFull() && !memory.tryGrowChunk()) {
       if (stream == null) {
-        stream = new StreamingTransaction(context, converter.getSchema(), request.commitOptions());
+        stream =
+            new CheckedStream(lookup, converter.getSchema(), request.commitOptions(), newKeyRule);
       }
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }

@@ -4,12 +4,16 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.budget.VersionBudget;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
+import io.yardmaster.ingest.lookup.CheckedStream;
+import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -19,6 +23,7 @@ import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -26,6 +31,7 @@ import io.yardmaster.protocol.DeletePredicate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +48,7 @@ public final class LoadService {
   private final TransactionContext context;
   private final Admission admission;
   private final LoadMemory.Factory memoryFactory;
+  private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
   private final GroupCommitter groupCommitter;
 
@@ -54,7 +61,7 @@ public final class LoadService {
   /** Runs everything on {@code loop}, as a simulation must. */
   public LoadService(
       ClusterContext cluster, Admission admission, EventLoop loop, RandomGenerator random) {
-    this(cluster, admission, loop, loop, random);
+    this(cluster, admission, loop, loop, random, TableScanner.UNSUPPORTED);
   }
 
   /** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
@@ -63,14 +70,16 @@ public final class LoadService {
       Admission admission,
       EventLoop loop,
       Executor workers,
-      RandomGenerator random) {
+      RandomGenerator random,
+      TableScanner scanner) {
     this.random = new Random(random.nextLong());
     this.admission = admission;
     memoryFactory = new LoadMemory.Factory(admission);
     VersionBudget budget = new VersionBudget(cluster, loop);
     context = new TransactionContext(cluster, loop, workers, budget);
+    lookup = new KeyLookup(context, scanner, admission.getMemory(MemoryShare.LOADS));
     directCommitter = new DirectCommitter(context);
-    groupCommitter = new GroupCommitter(context, budget);
+    groupCommitter = new GroupCommitter(context, lookup, budget);
     forwarder = new LoadForwarder(context, groupCommitter, this::commitForwardedLoad);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
@@ -99,7 +108,7 @@ public final class LoadService {
         createLabel(request),
         converter,
         router,
-        context,
+        lookup,
         this::commitBufferedLoad,
         memory,
         (result, failure) -> {
@@ -145,7 +154,21 @@ public final class LoadService {
         load.options().equals(CommitOptions.UNCONDITIONAL)
             && !load.getPartitionIds().isEmpty()
             && load.rows().byteCount() <= LoadMemory.DEFAULT_CHUNK_BYTES;
-    return (canShareTransaction ? forwarder : directCommitter).commitLoad(load);
+    if (canShareTransaction) {
+      return forwarder.commitLoad(load);
+    }
+    boolean mayOverflowSum =
+        lookup.mayOverflowSum(SumColumn.computeBounds(load.schema(), load.rows()));
+    if (load.options().twoPhase()) {
+      return mayOverflowSum
+          ? new CheckedStream(lookup, load.schema(), load.options(), Optional.empty())
+              .commit(load.rows(), load.label(), load::deadlineNanos)
+          : directCommitter.commitLoad(load);
+    }
+    // A group repeats its lookup after a conflict.
+    boolean needsLookup =
+        mayOverflowSum || (load.newKeyTime() != null && !load.getPartitionIds().isEmpty());
+    return (needsLookup ? groupCommitter : directCommitter).commitLoad(load);
   }
 
   private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {

@@ -46,6 +46,7 @@ import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
 import io.yardmaster.statement.write.PlannerExpressionBinder;
+import io.yardmaster.statement.write.QueryTableScanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -180,7 +181,8 @@ public final class Coordinator implements AutoCloseable {
             admission,
             addComponent(new ThreadEventLoop("ingest")),
             Thread::startVirtualThread,
-            new SecureRandom());
+            new SecureRandom(),
+            new QueryTableScanner(executor));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
         new SessionManager(cluster, admission, authenticator, parser, planner, executor, loads);

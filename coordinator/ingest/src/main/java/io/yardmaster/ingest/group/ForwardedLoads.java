@@ -11,6 +11,8 @@ import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Objects;
 
 /** Converts loads and their results to and from the messages of a forward. */
 final class ForwardedLoads {
@@ -26,6 +28,7 @@ final class ForwardedLoads {
         .addAllDistributionColumnIds(schema.distributionColumnIds())
         .putAllBatchesByPartitionId(Maps.transformValues(load.rows().batches(), BatchCodec::encode))
         .setLabel(load.label())
+        .setNewKeyTime(Objects.toString(load.newKeyTime(), ""))
         .setTimeoutMillis(context.getRemainingTime(load.deadlineNanos()).toMillis())
         .setJournalIndex(context.getImage().journalIndex())
         .build();
@@ -49,7 +52,8 @@ final class ForwardedLoads {
         buffer.takeRows(),
         load.getLabel(),
         CommitOptions.UNCONDITIONAL,
-        context.createDeadline(Duration.ofMillis(load.getTimeoutMillis())));
+        context.createDeadline(Duration.ofMillis(load.getTimeoutMillis())),
+        load.getNewKeyTime().isEmpty() ? null : LocalDateTime.parse(load.getNewKeyTime()));
   }
 
   static ForwardReply encodeResult(LoadResult result) {

@@ -1,20 +1,18 @@
 package io.yardmaster.ingest.group;
 
-import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.budget.VersionBudget;
+import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.metadata.proto.LoadLabel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +38,7 @@ public final class GroupCommitter implements LoadCommitter {
   private record ActiveLabel(long attemptId, CompletableFuture<LoadResult> result) {}
 
   private final TransactionContext context;
+  private final KeyLookup lookup;
   private final VersionBudget budget;
   private final ConcurrencyLimit concurrency;
   private final Duration maxQueueDelay;
@@ -49,8 +48,9 @@ public final class GroupCommitter implements LoadCommitter {
   private final Map<LabelKey, ActiveLabel> activeLabels = new HashMap<>();
   private long nextSequenceNumber;
 
-  public GroupCommitter(TransactionContext context, VersionBudget budget) {
+  public GroupCommitter(TransactionContext context, KeyLookup lookup, VersionBudget budget) {
     this.context = context;
+    this.lookup = lookup;
     this.budget = budget;
     concurrency =
         new ConcurrencyLimit(
@@ -128,9 +128,13 @@ public final class GroupCommitter implements LoadCommitter {
       } else {
         queue.startGroup(group);
         concurrency.takeSlot(group, nowNanos);
-        commitGroup(group)
+        GroupWriter writer = new GroupWriter(context, lookup, group);
+        writer
+            .commitGroup()
             .whenCompleteAsync(
-                (decision, failure) -> finishGroup(group, nowNanos, decision, failure),
+                (decision, failure) ->
+                    finishGroup(
+                        group, failInvalidLoads(group, writer), nowNanos, decision, failure),
                 context.loop());
       }
     }
@@ -141,26 +145,36 @@ public final class GroupCommitter implements LoadCommitter {
     }
   }
 
-  private CompletableFuture<CommitDecision> commitGroup(LoadGroup group) {
-    List<BufferedLoad> loads = Lists.transform(group.getLoads(), QueuedLoad::load);
-    // The latest deadline, so that one load with a short timeout cannot fail the others.
-    long deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
-    List<LoadLabel> labels = Lists.transform(loads, BufferedLoad::label);
-    return CompletableFuture.supplyAsync(
-            () -> group.encodeRows(context.getImage()), context.getRowExecutor(group.getRowBytes()))
-        .thenCompose(
-            rows ->
-                LoadTransaction.commitRows(
-                    context, group.getSchema(), rows, labels, deadlineNanos));
+  /** Returns the other loads, which were part of the transaction. */
+  private List<QueuedLoad> failInvalidLoads(LoadGroup group, GroupWriter writer) {
+    List<QueuedLoad> written = new ArrayList<>();
+    for (QueuedLoad queued : group.getLoads()) {
+      BufferedLoad load = queued.load();
+      // The lookup may have read the rows of another attempt with the same label.
+      writer
+          .findFailure(load)
+          .map(
+              failure ->
+                  context
+                      .findEarlierResult(load.schema().databaseId(), load.label())
+                      .orElseGet(() -> CompletableFuture.failedFuture(failure)))
+          .ifPresentOrElse(
+              result -> completeLoads(List.of(queued), result), () -> written.add(queued));
+    }
+    return written;
   }
 
   private void finishGroup(
-      LoadGroup group, long startNanos, CommitDecision decision, @Nullable Throwable thrown) {
+      LoadGroup group,
+      List<QueuedLoad> loads,
+      long startNanos,
+      CommitDecision decision,
+      @Nullable Throwable thrown) {
     context.loop().checkThread();
     List<QueuedLoad> retries =
         thrown == null
-            ? applyDecision(group, startNanos, decision)
-            : applyFailure(group, startNanos, YardmasterException.from(thrown));
+            ? applyDecision(group, loads, startNanos, decision)
+            : applyFailure(group, loads, startNanos, YardmasterException.from(thrown));
     TableQueue queue = getQueue(group.getSchema().tableId());
     queue.finishGroup(group);
     queue.returnLoads(retries);
@@ -175,29 +189,33 @@ public final class GroupCommitter implements LoadCommitter {
 
   /** Returns the loads to write again under a new txn_id (S4). */
   private List<QueuedLoad> applyDecision(
-      LoadGroup group, long startNanos, CommitDecision decision) {
+      LoadGroup group, List<QueuedLoad> loads, long startNanos, CommitDecision decision) {
     List<QueuedLoad> remaining = new ArrayList<>();
     Optional<CompletableFuture<LoadResult>> sharedResult = decision.findSharedResult();
     if (sharedResult.isPresent()) {
       budget.recordVersion(group.getPartitionIds(), startNanos);
-      groupSizes.record(group.getLoads().size());
-      completeLoads(group.getLoads(), sharedResult.get());
+      groupSizes.record(loads.size());
+      completeLoads(loads, sharedResult.get());
       return remaining;
     }
-    for (QueuedLoad queued : group.getLoads()) {
+    for (QueuedLoad queued : loads) {
       decision
           .findResult(queued.load().label())
           .ifPresentOrElse(
               result -> completeLoads(List.of(queued), result), () -> remaining.add(queued));
     }
-    return remaining.size() < group.getLoads().size()
+    return remaining.size() < loads.size()
         ? remaining
         : retryOrFailLoads(
-            remaining, decision.isRetryable() || !group.isUniform(), decision.createFailure());
+            remaining,
+            decision.isRetryable()
+                || decision.createFailure().getCode() == ErrorCode.CONFLICT
+                || !group.isUniform(),
+            decision.createFailure());
   }
 
   private List<QueuedLoad> applyFailure(
-      LoadGroup group, long startNanos, YardmasterException failure) {
+      LoadGroup group, List<QueuedLoad> loads, long startNanos, YardmasterException failure) {
     boolean reachedRowsetLimit = failure.getCode() == ErrorCode.OVERLOADED;
     if (reachedRowsetLimit) {
       budget.recordVersion(group.getPartitionIds(), startNanos);
@@ -205,7 +223,7 @@ public final class GroupCommitter implements LoadCommitter {
     boolean retryable =
         failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
             && (reachedRowsetLimit || !group.isUniform());
-    return retryOrFailLoads(group.getLoads(), retryable, failure);
+    return retryOrFailLoads(loads, retryable, failure);
   }
 
   private static List<QueuedLoad> retryOrFailLoads(

@@ -11,6 +11,7 @@ import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
@@ -50,7 +51,8 @@ public final class LoadForwarder implements LoadCommitter {
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
     String address = chooseCoordinator(load.schema().tableId());
-    if (address.equals(ownAddress)) {
+    if (address.equals(ownAddress)
+        || (load.newKeyTime() != null && !context.getImage().supports(Feature.NEW_KEY_LOOKUP))) {
       return localCommitter.commitLoad(load);
     }
     PeerWatchdog watchdog =

@@ -1,10 +1,8 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.MetadataImage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,6 +51,10 @@ final class LoadGroup {
     return getFirstLoad().load().schema();
   }
 
+  boolean hasNewKeyTime() {
+    return getFirstLoad().load().newKeyTime() != null;
+  }
+
   boolean overlapsPartitions(Set<Long> otherPartitionIds) {
     return !Collections.disjoint(partitionIds, otherPartitionIds);
   }
@@ -69,6 +71,7 @@ final class LoadGroup {
     return !full
         && overlapsPartitions(queued.load().getPartitionIds())
         && getSchema().equals(queued.load().schema())
+        && hasNewKeyTime() == (queued.load().newKeyTime() != null)
         && (!retried || partitionIds.equals(queued.load().getPartitionIds()));
   }
 
@@ -88,14 +91,8 @@ final class LoadGroup {
     loads.sort(Comparator.comparingLong(QueuedLoad::sequenceNumber));
   }
 
-  /** Can be called on any thread once the group has started. */
-  Chunk encodeRows(MetadataImage image) {
-    return Chunk.Rows.encode(
-        getSchema(), concatenateRows(), image, getFirstLoad().load().label().getAttemptId());
-  }
-
   /** A later load's rows follow an earlier one's, so they win within the version too (R4). */
-  private PartitionedRows concatenateRows() {
+  PartitionedRows concatenateRows() {
     if (loads.size() == 1) {
       return getFirstLoad().load().rows();
     }

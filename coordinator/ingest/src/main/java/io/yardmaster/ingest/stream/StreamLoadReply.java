@@ -47,6 +47,7 @@ public record StreamLoadReply(
           ErrorCode.UNAVAILABLE,
           ErrorCode.REPLICA_UNAVAILABLE,
           ErrorCode.TRANSACTION_ABORTED,
+          ErrorCode.CONFLICT,
           ErrorCode.OUTCOME_UNKNOWN);
 
   /** Either a result or a failure. */

@@ -1,19 +1,23 @@
 package io.yardmaster.ingest.transaction;
 
 import io.yardmaster.metadata.proto.LoadLabel;
+import java.time.LocalDateTime;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A load whose rows are all in memory, so that they can be written again under another txn_id.
  *
  * @param deadlineNanos the event loop's time by which the commit must be decided
+ * @param newKeyTime CURRENT_TIMESTAMP of a partial update whose keys must be looked up; else null
  */
 public record BufferedLoad(
     WriteSchema schema,
     PartitionedRows rows,
     LoadLabel label,
     CommitOptions options,
-    long deadlineNanos) {
+    long deadlineNanos,
+    @Nullable LocalDateTime newKeyTime) {
   public Set<Long> getPartitionIds() {
     return rows.batches().keySet();
   }

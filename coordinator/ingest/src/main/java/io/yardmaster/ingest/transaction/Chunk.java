@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Chunk {
   Collection<Long> partitionIds();
 
+  /** Returns {@link SumColumn#computeBounds} of the chunk's rows. */
+  default Map<Long, Double> sumBounds() {
+    return Map.of();
+  }
+
   /** Sets the item's content for one tablet, if the chunk has any. */
   void setContent(long partitionId, int bucket, WriteItem.Builder item);
 
@@ -29,7 +34,8 @@ public sealed interface Chunk {
   }
 
   /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
-  record Rows(Map<Long, @Nullable ColumnBatch[]> batches) implements Chunk {
+  record Rows(Map<Long, @Nullable ColumnBatch[]> batches, Map<Long, Double> sumBounds)
+      implements Chunk {
     /**
      * Assigns rows to buckets (W7), on any thread.
      *
@@ -58,7 +64,7 @@ public sealed interface Chunk {
         }
         batches.put(entry.getKey(), encoded);
       }
-      return new Rows(batches);
+      return new Rows(batches, SumColumn.computeBounds(schema, rows));
     }
 
     /** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */

@@ -15,4 +15,8 @@ public record CommitOptions(
     boolean twoPhase, Duration minPrecommitTimeout, List<PartitionVersion> readVersions) {
   public static final CommitOptions UNCONDITIONAL =
       new CommitOptions(false, Duration.ZERO, List.of());
+
+  CommitOptions withReadVersions(List<PartitionVersion> versions) {
+    return new CommitOptions(twoPhase, minPrecommitTimeout, versions);
+  }
 }

@@ -2,17 +2,23 @@ package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,6 +51,7 @@ public final class LoadTransaction {
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
+  private final Map<Long, Double> sumBounds = new HashMap<>();
   private boolean ended;
 
   private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
@@ -80,11 +87,17 @@ public final class LoadTransaction {
       WriteSchema schema,
       Chunk rows,
       List<LoadLabel> labels,
+      List<PartitionVersion> readVersions,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema)
-        .thenCompose(
+        .thenComposeAsync(
             transaction ->
-                transaction.commit(rows, labels, CommitOptions.UNCONDITIONAL, deadlineNanos));
+                transaction.commit(
+                    rows,
+                    labels,
+                    CommitOptions.UNCONDITIONAL.withReadVersions(readVersions),
+                    deadlineNanos),
+            context.loop());
   }
 
   /** Writes a chunk other than the last. */
@@ -160,6 +173,7 @@ public final class LoadTransaction {
           ErrorCode.TRANSACTION_ABORTED,
           "txnId=%d was aborted while a chunk waited".formatted(txnId));
     }
+    chunk.sumBounds().forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
     return writer.writeChunk(chunk, last, deadlineNanos);
   }
 
@@ -187,7 +201,7 @@ public final class LoadTransaction {
             .setTxnId(txnId)
             .setTableId(schema.tableId())
             .addAllLabels(labels)
-            .addAllPartitions(writer.getPartitionWrites())
+            .addAllPartitions(Lists.transform(writer.getPartitionWrites(), this::addSumBound))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
                 options.twoPhase() ? Math.max(1, precommitTimeout.toMillis()) : 0)
@@ -200,6 +214,13 @@ public final class LoadTransaction {
         .commit(
             commit, Comparators.max(context.getRemainingTime(deadlineNanos), MIN_COMMIT_TIMEOUT))
         .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
+  }
+
+  private PartitionWrite addSumBound(PartitionWrite write) {
+    Double bound = sumBounds.get(write.getPartitionId());
+    return bound != null && context.getImage().supports(Feature.SUM_BOUNDS)
+        ? write.toBuilder().setSumBound(bound).build()
+        : write;
   }
 
   private CommitDecision handleOutcome(

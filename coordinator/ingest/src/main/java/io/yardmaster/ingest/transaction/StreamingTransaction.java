@@ -2,6 +2,7 @@ package io.yardmaster.ingest.transaction;
 
 import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.protocol.PartitionVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -13,8 +14,9 @@ import java.util.function.LongSupplier;
 public final class StreamingTransaction {
   private final TransactionContext context;
   private final WriteSchema schema;
-  private final CommitOptions options;
+
   private final CompletableFuture<LoadTransaction> transaction;
+  private CommitOptions options;
   private CompletableFuture<?> previousWrite;
   private long chunkNumber;
 
@@ -55,6 +57,11 @@ public final class StreamingTransaction {
   /** Returns what the next call would block on, for a caller that must not block. */
   public CompletableFuture<?> getPreviousWrite() {
     return previousWrite;
+  }
+
+  /** Makes the commit fail with {@code CONFLICT} if one of the versions is outdated by then. */
+  public void setReadVersions(List<PartitionVersion> readVersions) {
+    options = options.withReadVersions(readVersions);
   }
 
   public void abort() {

@@ -1,0 +1,98 @@
+package io.yardmaster.ingest.group;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.LoadTransaction;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.protocol.PartitionVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes and commits one started group, after a lookup of its keys if it needs one. */
+final class GroupWriter {
+  private final TransactionContext context;
+  private final KeyLookup lookup;
+  private final LoadGroup group;
+  private final List<BufferedLoad> loads;
+  private final long deadlineNanos;
+  private volatile Map<LoadLabel, YardmasterException> failures = Map.of();
+
+  GroupWriter(TransactionContext context, KeyLookup lookup, LoadGroup group) {
+    this.context = context;
+    this.lookup = lookup;
+    this.group = group;
+    loads = Lists.transform(group.getLoads(), QueuedLoad::load);
+    // The latest deadline, so that one load with a short timeout cannot fail the others.
+    deadlineNanos = loads.stream().mapToLong(BufferedLoad::deadlineNanos).max().orElseThrow();
+  }
+
+  CompletableFuture<CommitDecision> commitGroup() {
+    return CompletableFuture.supplyAsync(
+            this::writeRows, context.getRowExecutor(group.getRowBytes()))
+        .thenCompose(decision -> decision);
+  }
+
+  /** Returns why the lookup left {@code load} out of the transaction, if it did. */
+  Optional<YardmasterException> findFailure(BufferedLoad load) {
+    return Optional.ofNullable(failures.get(load.label()));
+  }
+
+  private CompletableFuture<CommitDecision> writeRows() {
+    PartitionedRows rows = group.concatenateRows();
+    if (!group.hasNewKeyTime()) {
+      Chunk chunk = encodeRows(group.getSchema(), rows);
+      if (!lookup.mayOverflowSum(chunk.sumBounds())) {
+        return commitChunk(group.getSchema(), chunk, List.of());
+      }
+    }
+    return holdOtherCommits().thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
+  }
+
+  /** Keeps other writers from winning against a retry too (S4). */
+  private CompletableFuture<?> holdOtherCommits() {
+    return group.getFirstLoad().failureCount() == 0
+        ? CompletableFuture.allOf()
+        : context
+            .cluster()
+            .master()
+            .executeAdminRequest(
+                AdminRequest.newBuilder()
+                    .setHoldCommitsTableId(group.getSchema().tableId())
+                    .build());
+  }
+
+  private CompletableFuture<CommitDecision> mergeAndWriteRows(PartitionedRows rows) {
+    KeyLookup.MergedLoads merged = lookup.mergeLoads(loads, rows, deadlineNanos);
+    failures = merged.failures();
+    if (failures.size() == loads.size()) {
+      throw findFailure(loads.getFirst()).orElseThrow();
+    }
+    return commitChunk(
+        merged.schema(), encodeRows(merged.schema(), merged.rows()), merged.readVersions());
+  }
+
+  private Chunk encodeRows(WriteSchema schema, PartitionedRows rows) {
+    return Chunk.Rows.encode(
+        schema, rows, context.getImage(), loads.getFirst().label().getAttemptId());
+  }
+
+  private CompletableFuture<CommitDecision> commitChunk(
+      WriteSchema schema, Chunk chunk, List<PartitionVersion> readVersions) {
+    List<LoadLabel> labels =
+        loads.stream()
+            .map(BufferedLoad::label)
+            .filter(label -> !failures.containsKey(label))
+            .toList();
+    return LoadTransaction.commitRows(context, schema, chunk, labels, readVersions, deadlineNanos);
+  }
+}

@@ -1,0 +1,212 @@
+package io.yardmaster.ingest.lookup;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.PartitionGuard;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.PartitionVersion;
+import java.time.LocalDateTime;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads the stored rows of a load's keys. Thread-safe; all methods that read rows block. */
+public record KeyLookup(TransactionContext context, TableScanner scanner, Budget memory) {
+  private static final int KEYS_PER_SCAN = 2048;
+
+  /**
+   * The rows to write for a group of loads, which are right only while {@code readVersions} are
+   * current.
+   *
+   * @param failures by label, for the loads whose rows were left out
+   */
+  public record MergedLoads(
+      WriteSchema schema,
+      PartitionedRows rows,
+      List<PartitionVersion> readVersions,
+      Map<LoadLabel, YardmasterException> failures) {}
+
+  /** Returns whether rows with {@code sumBounds} need a lookup to rule out that a SUM wraps. */
+  public boolean mayOverflowSum(Map<Long, Double> sumBounds) {
+    MetadataImage image = context.getImage();
+    return sumBounds.entrySet().stream()
+        .anyMatch(
+            bound ->
+                PartitionGuard.getLivePartition(image, bound.getKey())
+                    .mayOverflowSum(bound.getValue()));
+  }
+
+  /** Rejects each selected row that would create a key, if {@code rule} allows none. */
+  public void rejectNewKeys(
+      NewKeyRule rule, Batch rows, RowSelection selection, long deadlineNanos) {
+    Optional<String> reason = rule.findRejectionReason();
+    if (reason.isEmpty()) {
+      return;
+    }
+    try (StoredRows stored = new StoredRows(rule.table(), memory)) {
+      readRows(
+          stored,
+          rule,
+          List.of(rows.retainRows(selection::isSelected)),
+          context.getImage(),
+          deadlineNanos);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        if (selection.isSelected(row) && rule.createsKey(rows, row, stored)) {
+          selection.rejectRow(row, reason.get());
+        }
+      }
+    }
+  }
+
+  /** Merges {@code loads}, whose rows together are {@code allRows}, in order. */
+  public MergedLoads mergeLoads(
+      List<BufferedLoad> loads, PartitionedRows allRows, long deadlineNanos) {
+    Set<Long> partitionIds = allRows.batches().keySet();
+    MetadataImage image = awaitCommittedVersions(partitionIds, deadlineNanos);
+    Table table = image.catalog().getTable(loads.getFirst().schema().tableId());
+    MergeRule firstRule = createRule(table, loads.getFirst());
+
+    RowBuffer output = new RowBuffer(firstRule.getOutputSchema());
+    Map<LoadLabel, YardmasterException> failures = new HashMap<>();
+    try (StoredRows stored = new StoredRows(table, memory)) {
+      readRows(stored, firstRule, allRows.batches().values(), image, deadlineNanos);
+      for (BufferedLoad load : loads) {
+        try {
+          stored
+              .mergeLoad(createRule(table, load), load.rows())
+              .batches()
+              .forEach(output::appendRows);
+        } catch (YardmasterException e) {
+          failures.put(load.label(), e);
+        }
+      }
+    }
+    return new MergedLoads(
+        firstRule.getOutputSchema(),
+        output.takeRows(),
+        partitionIds.stream()
+            .map(
+                id ->
+                    createVersion(id, PartitionGuard.getLivePartition(image, id).visibleVersion()))
+            .toList(),
+        failures);
+  }
+
+  /** Returns an image in which every version is visible that had committed before this call. */
+  MetadataImage awaitCommittedVersions(Set<Long> partitionIds, long deadlineNanos) {
+    MetadataView metadata = context.cluster().metadata();
+    MetadataImage current = Futures.await(metadata.awaitReadBarrier());
+    List<Partition> targets =
+        partitionIds.stream().map(id -> PartitionGuard.getLivePartition(current, id)).toList();
+    return Futures.await(
+        metadata.awaitImage(
+            image -> targets.stream().allMatch(target -> isPublished(target, image)),
+            context.getRemainingTime(deadlineNanos)));
+  }
+
+  /** Adds the keys of {@code batches} and their rows to {@code stored}. */
+  void readRows(
+      StoredRows stored,
+      MergeRule rule,
+      Collection<Batch> batches,
+      MetadataImage image,
+      long deadlineNanos) {
+    TableDefinition definition = rule.table().definition();
+    List<Column> keyColumns =
+        Lists.transform(
+            definition.getColumnsList().subList(0, definition.getKeyColumnCount()),
+            ColumnDefinition::getColumn);
+    List<Column> columns =
+        Stream.concat(keyColumns.stream(), rule.getReadColumns().stream()).toList();
+
+    for (Batch batch : batches) {
+      stored.addKeys(batch);
+      for (int start = 0; start < batch.getRowCount(); start += KEYS_PER_SCAN) {
+        Batch keys = batch.slice(start, Math.min(batch.getRowCount(), start + KEYS_PER_SCAN));
+        Expr predicate =
+            IntStream.range(0, keyColumns.size())
+                .mapToObj(index -> matchColumn(keys, index))
+                .reduce((left, right) -> createCondition("and", List.of(left, right)))
+                .orElseThrow();
+        scanner.scanRows(
+            new TableScanner.Scan(rule.table().id(), columns, predicate),
+            image,
+            context.getRemainingTime(deadlineNanos),
+            stored::addScannedRows);
+      }
+    }
+  }
+
+  static PartitionVersion createVersion(long partitionId, long version) {
+    return PartitionVersion.newBuilder().setPartitionId(partitionId).setVersion(version).build();
+  }
+
+  private static MergeRule createRule(Table table, BufferedLoad load) {
+    LocalDateTime time = load.newKeyTime();
+    if (time == null) {
+      return new SumRangeRule(table, load.schema(), /* unreadBound= */ 0);
+    }
+    return NewKeyRule.find(table, load.schema(), time, /* twoPhase= */ false)
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.TRANSACTION_ABORTED,
+                    "The columns of table '%s' changed during the load".formatted(table.name())));
+  }
+
+  private static boolean isPublished(Partition target, MetadataImage image) {
+    Partition partition = image.partitions().get(target.id());
+    return partition == null || partition.visibleVersion() >= target.committedVersion();
+  }
+
+  /** Matches the values of one key column, in the forms by which a node seeks (Q2). */
+  private static Expr matchColumn(Batch keys, int index) {
+    Vector vector = keys.getColumn(index);
+    Expr column = new Expr.ColumnReference(index, vector.getType());
+    Set<Expr> arguments = new LinkedHashSet<>(List.of(column));
+    boolean hasNull = false;
+    for (int row = 0; row < keys.getRowCount(); row++) {
+      if (vector.isNull(row)) {
+        hasNull = true;
+      } else {
+        arguments.add(new Expr.Constant(vector.getType(), vector.getObject(row)));
+      }
+    }
+    Expr isNull = createCondition("is_null", List.of(column));
+    if (arguments.size() == 1) {
+      return isNull;
+    }
+    Expr isListed = createCondition(arguments.size() == 2 ? "equal" : "in", List.copyOf(arguments));
+    return hasNull ? createCondition("or", List.of(isListed, isNull)) : isListed;
+  }
+
+  private static Expr createCondition(String function, List<Expr> arguments) {
+    return new Expr.Call(function, Types.BOOLEAN, arguments);
+  }
+}

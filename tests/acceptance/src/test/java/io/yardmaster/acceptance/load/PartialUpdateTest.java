@@ -1,0 +1,177 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partial updates that omit a column for which storage nodes have no default. */
+class PartialUpdateTest {
+  /** Several chunks, so that the load is streamed. */
+  private static final int LARGE_ROW_COUNT = 100_000;
+
+  private static final String PARTIAL = "partial_columns:true";
+
+  private final LoadDatabase database = new LoadDatabase();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "PROPERTIES ('function_column.sequence_col' = 'made')"})
+  void newKeyGetsTimeOfLoadAndExistingKeyKeepsItsOwn(String properties) {
+    createTable(properties);
+
+    database.loadRows("t", "1,b\n2,b\n\\N,b\n2,c", PARTIAL, "columns:id,status", "timezone:+08:00");
+    database.loadRows("t", "\\N,d", PARTIAL, "columns:id,status");
+
+    assertThat(database.executeSql("SELECT id, kg, status FROM $db.t WHERE made = '2020-01-01'"))
+        .containsExactly("[1, 10, b]");
+    assertThat(
+            database.executeSql(
+                "SELECT id, status FROM $db.t WHERE made > now() + INTERVAL 7 HOUR"))
+        .containsExactlyInAnyOrder("[2, c]", "[NULL, d]");
+  }
+
+  @Test
+  void keyThatIsDeletedAndWrittenInOneLoadIsNew() {
+    createTable("");
+
+    database.assertLoadFails(
+        "column status",
+        "t",
+        "1,5,1\n1,6,0",
+        PARTIAL,
+        "columns:id,kg,gone",
+        "merge_type:MERGE",
+        "delete:gone=1");
+    database.loadRows(
+        "t",
+        "1,b,1\n1,c,0\n7,c,1",
+        PARTIAL,
+        "columns:id,status,gone",
+        "merge_type:MERGE",
+        "delete:gone=1");
+
+    assertThat(database.executeSql("SELECT id, kg, status FROM $db.t WHERE made > '2021-01-01'"))
+        .containsExactly("[1, NULL, c]");
+  }
+
+  @Test
+  void newKeyWithoutNotNullColumnIsRejected() {
+    createTable("");
+
+    database.assertLoadFails("Line 2: the key is new", "t", "1,11\n2,20", PARTIAL, "columns:id,kg");
+    JsonNode reply =
+        database.loadRows("t", "1,12\n2,20", PARTIAL, "columns:id,kg", "max_filter_ratio:0.5");
+
+    assertThat(reply.get("NumberFilteredRows").asInt()).isEqualTo(1);
+    assertThat(database.executeSql("SELECT * FROM $db.t"))
+        .containsExactly("[1, 12, a, 2020-01-01 00:00:00]");
+  }
+
+  @Test
+  void twoPhaseLoadUpdatesOnlyExistingKeys() {
+    createTable("");
+
+    database.assertLoadFails(
+        "column made", "t", "2,b", PARTIAL, "columns:id,status", "two_phase_commit:true");
+    database.loadRows("t", "1,b", PARTIAL, "columns:id,status", "two_phase_commit:true", "label:a");
+    database.executeSql("UPDATE $db.t SET made = '2022-01-01' WHERE id = 1");
+    database.commitLabel("a");
+
+    assertThat(database.executeSql("SELECT * FROM $db.t"))
+        .containsExactly("[1, 10, b, 2022-01-01 00:00:00]");
+  }
+
+  @Test
+  void largeLoadCreatesAndUpdatesKeys() {
+    createTable("");
+
+    for (String status : List.of("b", "c")) {
+      String body =
+          IntStream.rangeClosed(1, LARGE_ROW_COUNT)
+              .mapToObj(id -> id + "," + status)
+              .collect(Collectors.joining("\n"));
+      database.loadRows("t", body, PARTIAL, "columns:id,status");
+
+      assertThat(
+              database.executeSql(
+                  "SELECT status, count(made), count(if(made < '2021-01-01', 1, NULL)) FROM $db.t GROUP BY 1"))
+          .containsExactly("[%s, %d, 1]".formatted(status, LARGE_ROW_COUNT));
+    }
+  }
+
+  @Test
+  void concurrentUpdatesOfOmittedColumnAreNotLost() {
+    createTable("");
+    int updateCount = 15;
+
+    CompletableFuture<Void> updates =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; index < updateCount; index++) {
+                database.executeSql("UPDATE $db.t SET made = made + INTERVAL 1 DAY WHERE id = 1");
+              }
+            });
+    for (int id = 2; id < 2 + updateCount; id++) {
+      database.loadRows("t", "1,b\n%d,b".formatted(id), PARTIAL, "columns:id,status");
+    }
+    updates.join();
+
+    assertThat(database.executeSql("SELECT min(made), count(made) FROM $db.t"))
+        .containsExactly("[2020-01-16 00:00:00, 16]");
+  }
+
+  @Test
+  void outdatedDeletionDoesNotMakeKeyNew() {
+    createTable("PROPERTIES ('function_column.sequence_col' = 'kg')");
+
+    database.loadRows(
+        "t",
+        "1,9,b,1\n1,11,c,0",
+        PARTIAL,
+        "columns:id,kg,status,gone",
+        "merge_type:MERGE",
+        "delete:gone=1");
+
+    assertThat(database.executeSql("SELECT * FROM $db.t"))
+        .containsExactly("[1, 11, c, 2020-01-01 00:00:00]");
+  }
+
+  @Test
+  void deletionOfMissingKeyStoresNoSequenceValue() {
+    createTable("PROPERTIES ('function_column.sequence_col' = 'made')");
+
+    database.loadRows("t", "2,b", PARTIAL, "columns:id,status", "merge_type:DELETE");
+    database.loadRows("t", "2,20,c,2020-01-01");
+
+    assertThat(database.executeSql("SELECT kg FROM $db.t WHERE id = 2")).containsExactly("[20]");
+  }
+
+  @Test
+  void looksUpCompositeKeysInSeveralPartitions() {
+    database.executeSql(
+        "CREATE TABLE $db.t (day DATE NOT NULL, hub VARCHAR(9), kg INT, made DATE DEFAULT CURRENT_DATE) UNIQUE KEY(day, hub) AUTO PARTITION BY RANGE (date_trunc(day, 'day')) () DISTRIBUTED BY HASH(hub) BUCKETS 2");
+    database.loadRows("t", "2026-01-01,Cork,1,2020-01-01\n2026-01-01,Sligo,2,\\N");
+
+    database.loadRows(
+        "t",
+        "2026-01-01,Cork,3\n2026-01-01,Sligo,4\n2026-01-02,Cork,5",
+        PARTIAL,
+        "columns:day,hub,kg");
+
+    assertThat(database.executeSql("SELECT kg, least(year(made), 2021) FROM $db.t ORDER BY kg"))
+        .containsExactly("[3, 2020]", "[4, NULL]", "[5, 2021]");
+  }
+
+  private void createTable(String properties) {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, kg INT, status VARCHAR(9) NOT NULL, made DATETIME NOT NULL DEFAULT CURRENT_TIMESTAMP) UNIQUE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2 "
+            + properties);
+    database.executeSql("INSERT INTO $db.t VALUES (1, 10, 'a', '2020-01-01')");
+  }
+}
