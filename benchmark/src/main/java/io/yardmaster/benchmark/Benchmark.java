@@ -45,7 +45,7 @@ final class Benchmark implements AutoCloseable {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
   private static final int MAX_PRINTED_ERROR_COUNT = 8;
   private static final int MAX_CARRIER_THREAD_COUNT = 8;
-  private static final long MIN_FREE_DISK_BYTES = 6L << 30;
+  private static final long MIN_FREE_DISK_BYTES = 4L << 30;
   private static final Duration DISK_SPACE_TIMEOUT = Duration.ofMinutes(2);
 
   private final WorkloadOptions options;
