@@ -45,6 +45,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 ## Loads
 
 - [Reading loads: threads, parsers and ambiguous files](load-input.md)
+- [One set of rules for loaded values](load-values.md)
 - [Group commit that keeps labels](group-commit.md)
 - [Repeating the Kafka connector's loads](kafka-connector.md)
 - [The version budget](version-budget.md)
