@@ -217,10 +217,11 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   /**
-   * Hashes the current entry's label writes. Other values hold messages that releases may reword.
+   * Hashes the label writes since the last call. Other values hold messages that releases may
+   * reword.
    */
-  public long hashBufferedLabels() {
-    return store.hashBufferedWrites(LABEL_KEY);
+  public long hashNewLabels() {
+    return store.hashNewWrites(LABEL_KEY);
   }
 
   public Optional<Outcome> findCommandOutcome(ByteString requestId) {

@@ -1,5 +1,7 @@
 package io.yardmaster.metadata.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -7,6 +9,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.yardmaster.metadata.proto.HistoryValue;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,7 @@ public final class VersionedStore {
   private final KeyValueStore store;
   private final long journalIndex;
   private final Map<ByteString, Write> bufferedWrites = new LinkedHashMap<>();
+  private final List<ByteString> unhashedKeys = new ArrayList<>();
 
   public VersionedStore(KeyValueStore store, long journalIndex) {
     this.store = store;
@@ -57,25 +61,36 @@ public final class VersionedStore {
     if (!values.isEmpty()) {
       store.putAll(values);
       bufferedWrites.clear();
+      unhashedKeys.clear();
     }
   }
 
-  /** Returns the sum of the hashes of the buffered writes whose key starts with {@code keyKind}. */
-  long hashBufferedWrites(byte keyKind) {
-    return bufferedWrites.entrySet().stream()
-        .filter(write -> write.getKey().byteAt(0) == keyKind)
-        .map(write -> write.getKey().concat(write.getValue().content()).toByteArray())
-        .mapToLong(bytes -> Hashing.farmHashFingerprint64().hashBytes(bytes).asLong())
-        .sum();
+  /**
+   * Returns the sum of the hashes of the writes since the last call whose key starts with {@code
+   * keyKind}.
+   */
+  long hashNewWrites(byte keyKind) {
+    long sum = 0;
+    for (ByteString key : unhashedKeys) {
+      if (key.byteAt(0) == keyKind) {
+        ByteString content = requireNonNull(bufferedWrites.get(key)).content();
+        sum +=
+            Hashing.farmHashFingerprint64().hashBytes(key.concat(content).toByteArray()).asLong();
+      }
+    }
+    unhashedKeys.clear();
+    return sum;
   }
 
   void put(ByteString key, MessageLite value) {
     bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ true));
+    unhashedKeys.add(key);
   }
 
   /** Like {@link #put}, without its read of the store. No earlier view may read {@code key}. */
   void overwrite(ByteString key, MessageLite value) {
     bufferedWrites.put(key, new Write(value.toByteString(), /* keepsEarlierVersions= */ false));
+    unhashedKeys.add(key);
   }
 
   <T> Optional<T> find(ByteString key, Parser<T> parser) {

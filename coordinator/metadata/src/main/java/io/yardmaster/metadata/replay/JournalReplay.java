@@ -64,8 +64,6 @@ public final class JournalReplay {
         }
       }
       outcomes.add(outcome);
-    }
-    if (currentImage.supports(Feature.METADATA_DIGEST)) {
       currentImage = updateLabelChecksum(new History(versionedStore, currentImage));
     }
     versionedStore.flush(index);
@@ -106,11 +104,18 @@ public final class JournalReplay {
     }
   }
 
-  /** Makes the image depend on the entry's label writes, so that its digest covers them too. */
+  /**
+   * Makes the image depend on a record's label writes, so that its digest covers them too. The
+   * result does not depend on how records are batched into entries.
+   */
   private static MetadataImage updateLabelChecksum(History history) {
+    long hash = history.hashNewLabels();
+    if (hash == 0 || !history.image().supports(Feature.METADATA_DIGEST)) {
+      return history.image();
+    }
     MetadataDelta delta =
         new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0);
-    long checksum = delta.cluster.getLabelChecksum() + history.hashBufferedLabels();
+    long checksum = delta.cluster.getLabelChecksum() + hash;
     delta.cluster = delta.cluster.toBuilder().setLabelChecksum(checksum).build();
     return delta.accept();
   }
