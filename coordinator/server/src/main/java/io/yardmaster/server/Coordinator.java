@@ -93,12 +93,18 @@ public final class Coordinator implements AutoCloseable {
   private final ClientPorts clientPorts = new ClientPorts();
   private final RemovalHandler removalHandler = new RemovalHandler(clientPorts);
   private final WarmUp warmUp = new WarmUp();
+  private final Admission admission;
   private final CountDownLatch warmUpEnd = new CountDownLatch(1);
 
   private Coordinator(Settings settings) {
     this.settings = settings;
     this.registry =
         addComponent(new Metrics(settings.get(CoordinatorSettings.DATA_DIRECTORY))).getRegistry();
+    this.admission =
+        new Admission(
+            settings,
+            registry,
+            new DeferringEventLoop(addComponent(new ThreadEventLoop("request-timers"))));
   }
 
   /** Returns once the ports are open, which may be before a master is elected. */
@@ -149,7 +155,7 @@ public final class Coordinator implements AutoCloseable {
     ExecutorService backgroundExecutor = startExecutor("master-background");
     return Master.start(
         new MasterEnvironment(
-            settings,
+            limitCatalogToHeap(),
             addComponent(new ThreadEventLoop("master")),
             backgroundExecutor,
             new SecureRandom(),
@@ -162,6 +168,15 @@ public final class Coordinator implements AutoCloseable {
         this::isServing);
   }
 
+  /** Leaves a quarter of the memory that no request can take to the journal and the collector. */
+  private Settings limitCatalogToHeap() {
+    long maxBytes =
+        Math.min(
+            settings.get(MasterSettings.MAX_CATALOG_BYTES),
+            admission.getSystemMemoryBytes() / 4 * 3);
+    return settings.with(MasterSettings.MAX_CATALOG_BYTES, Long.toString(maxBytes));
+  }
+
   private boolean isServing() {
     return warmUpEnd.getCount() == 0 && !clientPorts.isDraining();
   }
@@ -169,11 +184,6 @@ public final class Coordinator implements AutoCloseable {
   private void serveClients(ClusterContext cluster) {
     SqlTextParser parser = new SqlTextParser();
     QueryPlanner planner = new QueryPlanner(parser, settings, registry);
-    Admission admission =
-        new Admission(
-            settings,
-            registry,
-            new DeferringEventLoop(addComponent(new ThreadEventLoop("request-timers"))));
     QueryExecutor executor = new DistributedQueryExecutor(cluster, admission);
     LoadService loads =
         new LoadService(

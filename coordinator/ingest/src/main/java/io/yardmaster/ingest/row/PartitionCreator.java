@@ -54,7 +54,19 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
     }
     enforcePartitionLimit(table, missing.size(), retainedIds);
     addPartitions(tableId, missing, retainedIds);
-    return getImage().catalog().getTable(tableId).partitions();
+    PartitionIndex partitions = getImage().catalog().getTable(tableId).partitions();
+    // Their rows would count as invalid, and max_filter_ratio could discard them.
+    if (keys.stream()
+        .anyMatch(
+            key ->
+                partitions.findByKey(key).isEmpty()
+                    && partitioning.definePartition(key).isPresent())) {
+      throw new YardmasterException(
+          ErrorCode.TRANSACTION_ABORTED,
+          "An automatic partition of table '%s' was dropped during the load"
+              .formatted(table.name()));
+    }
+    return partitions;
   }
 
   private void enforcePartitionLimit(Table table, int addedCount, LongSet retainedIds) {

@@ -1,5 +1,6 @@
 package io.yardmaster.master.catalog;
 
+import com.google.common.collect.Comparators;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
@@ -22,7 +23,8 @@ import java.util.stream.LongStream;
  */
 public final class RetiredReplicaScanner {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RESCAN_DELAY = Duration.ofMinutes(1);
+  private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
+  private static final int PAUSE_FACTOR = 10;
   private static final int IDS_PER_REQUEST = 8_192;
 
   /** The share of {@code max_replicas_per_node} up to which a surplus is left to the reports. */
@@ -49,7 +51,7 @@ public final class RetiredReplicaScanner {
   private void startScans() {
     for (long nodeId : term.getImage().nodes().keySet()) {
       if (hasSurplus(nodeId) && scannedNodeIds.add(nodeId)) {
-        scanIdsBelow(nodeId, term.getImage().nextId());
+        new Scan(nodeId).listNextRange();
       }
     }
   }
@@ -59,40 +61,52 @@ public final class RetiredReplicaScanner {
         > MAX_SURPLUS_FRACTION * term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
   }
 
-  private void scanIdsBelow(long nodeId, long endId) {
-    long startId = Math.max(term.getImage().cluster().getFirstId(), endId - IDS_PER_REQUEST);
-    if (!hasSurplus(nodeId)) {
-      scannedNodeIds.remove(nodeId);
-    } else if (startId == endId) {
-      // A surplus that remains consists of unknown tablets, which are never dropped (S10).
-      term.schedule(RESCAN_DELAY, () -> scannedNodeIds.remove(nodeId));
-    } else {
+  /** One pass over the ids that this journal has allocated. */
+  private final class Scan {
+    private final long nodeId;
+    private final long startNanos = term.nanoTime();
+    private long endId = term.getImage().nextId();
+
+    Scan(long nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    void listNextRange() {
+      if (getStartId() == endId || !hasSurplus(nodeId)) {
+        // Unknown tablets are never dropped (S10), so a surplus can remain and repeat the scan.
+        Duration pause = Duration.ofNanos(term.nanoTime() - startNanos).multipliedBy(PAUSE_FACTOR);
+        term.schedule(Comparators.min(pause, MAX_PAUSE), () -> scannedNodeIds.remove(nodeId));
+        return;
+      }
       GetReplicasRequest.Builder request = GetReplicasRequest.newBuilder();
-      LongStream.range(startId, endId).forEach(request::addTabletIds);
-      nodeCommands.getReplicas(
-          nodeId, request, reply -> dropRetiredReplicas(nodeId, startId, endId, reply));
+      LongStream.range(getStartId(), endId).forEach(request::addTabletIds);
+      nodeCommands.getReplicas(nodeId, request, this::dropRetiredReplicas);
     }
-  }
 
-  private void dropRetiredReplicas(long nodeId, long startId, long endId, Reply listing) {
-    List<ReplicaInfo> retiredReplicas =
-        listing.getGetReplicas().getReplicasList().stream()
-            .filter(term.getHistory()::isReplicaRetired)
-            .toList();
-    if (retiredReplicas.isEmpty()) {
-      continueScan(nodeId, startId, endId, listing);
-    } else {
-      nodeCommands.dropReplicas(
-          nodeId, retiredReplicas, reply -> continueScan(nodeId, startId, endId, reply));
+    private void dropRetiredReplicas(Reply listing) {
+      List<ReplicaInfo> retiredReplicas =
+          listing.getGetReplicas().getReplicasList().stream()
+              .filter(term.getHistory()::isReplicaRetired)
+              .toList();
+      if (retiredReplicas.isEmpty()) {
+        finishRange(listing);
+      } else {
+        nodeCommands.dropReplicas(nodeId, retiredReplicas, this::finishRange);
+      }
     }
-  }
 
-  /** Keeps its position after a failure, so a node that restarts repeatedly still progresses. */
-  private void continueScan(long nodeId, long startId, long endId, Reply reply) {
-    if (reply.getStatus() == Status.OK) {
-      scanIdsBelow(nodeId, startId);
-    } else {
-      term.schedule(INTERVAL, () -> scanIdsBelow(nodeId, endId));
+    /** Keeps its position after a failure, so a node that restarts repeatedly still progresses. */
+    private void finishRange(Reply reply) {
+      if (reply.getStatus() == Status.OK) {
+        endId = getStartId();
+        listNextRange();
+      } else {
+        term.schedule(INTERVAL, this::listNextRange);
+      }
+    }
+
+    private long getStartId() {
+      return Math.max(term.getImage().cluster().getFirstId(), endId - IDS_PER_REQUEST);
     }
   }
 }

@@ -66,7 +66,7 @@ public final class MasterSettings {
       Setting.ofBytes(
           "max_catalog_bytes",
           "256MiB",
-          "Estimated heap for tables, partitions, views and accounts, including recycled ones, beyond which none is added.");
+          "Estimated heap for tables, partitions, views and accounts, including recycled ones, beyond which none is added. At most 3/16 of the master's heap applies.");
 
   public static final Setting<Integer> MAX_RECYCLE_BIN_PERCENT =
       Setting.ofInt(
