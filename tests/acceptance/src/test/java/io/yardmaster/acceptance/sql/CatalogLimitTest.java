@@ -31,6 +31,7 @@ class CatalogLimitTest {
       TestCluster.builder()
           .setCoordinatorCount(1)
           .setNodeCount(1)
+          .putCoordinatorSetting("node_heartbeat_interval", "100ms")
           .putCoordinatorSetting("max_replicas_per_node", "1000")
           .putCoordinatorSetting("max_catalog_bytes", "8MiB")
           .putCoordinatorSetting("max_automatic_partitions", "10")
@@ -55,6 +56,12 @@ class CatalogLimitTest {
           "the node to drop its replicas",
           () -> countStoredReplicas(probe) <= 100);
     }
+    // The master limits the next test by the count in the node's last heartbeat.
+    String dropTime = selectColumn("SELECT now() AS time", "time").getFirst();
+    Polling.requireWithin(
+        Duration.ofMinutes(1),
+        "a heartbeat after the drop",
+        () -> selectColumn("SHOW BACKENDS", "LastHeartbeat").getFirst().compareTo(dropTime) > 0);
   }
 
   @Test
@@ -171,12 +178,9 @@ class CatalogLimitTest {
     return reply.get("Message").asText();
   }
 
-  /** Returns the node's count, or that of its last heartbeat if it is higher. */
   private static long countStoredReplicas(NodeProbe probe) {
     try {
-      return Math.max(
-          probe.fetchNodeInfo().getReplicaCount(),
-          Long.parseLong(selectColumn("SHOW BACKENDS", "TabletNum").getFirst()));
+      return probe.fetchNodeInfo().getReplicaCount();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
