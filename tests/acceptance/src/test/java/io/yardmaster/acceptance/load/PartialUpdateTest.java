@@ -92,11 +92,7 @@ class PartialUpdateTest {
     createTable("");
 
     for (String status : List.of("b", "c")) {
-      String body =
-          IntStream.rangeClosed(1, LARGE_ROW_COUNT)
-              .mapToObj(id -> id + "," + status)
-              .collect(Collectors.joining("\n"));
-      database.loadRows("t", body, PARTIAL, "columns:id,status");
+      setStatusInLargeLoad(status);
 
       assertThat(
               database.executeSql(
@@ -166,6 +162,29 @@ class PartialUpdateTest {
 
     assertThat(database.executeSql("SELECT kg, least(year(made), 2021) FROM $db.t ORDER BY kg"))
         .containsExactly("[3, 2020]", "[4, NULL]", "[5, 2021]");
+  }
+
+  @Test
+  void largeLoadUpdatesExistingKeysOfBusyTable() {
+    createTable("");
+    setStatusInLargeLoad("b");
+
+    CompletableFuture<Void> largeLoad = CompletableFuture.runAsync(() -> setStatusInLargeLoad("c"));
+    while (!largeLoad.isDone()) {
+      database.loadRows("t", "0,d", PARTIAL, "columns:id,status");
+    }
+    largeLoad.join();
+
+    assertThat(database.executeSql("SELECT count(made) FROM $db.t WHERE status = 'c'"))
+        .containsExactly("[" + LARGE_ROW_COUNT + "]");
+  }
+
+  private void setStatusInLargeLoad(String status) {
+    String body =
+        IntStream.rangeClosed(1, LARGE_ROW_COUNT)
+            .mapToObj(id -> id + "," + status)
+            .collect(Collectors.joining("\n"));
+    database.loadRows("t", body, PARTIAL, "columns:id,status");
   }
 
   private void createTable(String properties) {

@@ -55,6 +55,7 @@ class PrivilegeTest {
       RECOVER DATABASE other
       RECOVER TABLE dropped
       RECOVER PARTITION p FROM open
+      CLEAN LABEL FROM other
       CREATE USER intruder
       ALTER USER root IDENTIFIED BY 'x'
       SET PASSWORD FOR root = PASSWORD('x')
