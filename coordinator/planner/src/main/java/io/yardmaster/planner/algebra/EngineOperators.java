@@ -1,6 +1,7 @@
 package io.yardmaster.planner.algebra;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.plan.AggregateCall;
@@ -33,6 +34,37 @@ public final class EngineOperators {
         || (scalar.function.equals("cast") && !SqlTypeUtil.isCharacter(call.getType()));
   }
 
+  /** Returns whether the function of {@code call} fails for some values of its operands. */
+  public static boolean canFail(RexCall call) {
+    return call.getOperator() instanceof ScalarOperator scalar && scalar.canFail;
+  }
+
+  private static boolean canFail(Expr.Call call) {
+    DataType type = call.type();
+    return switch (call.function()) {
+      case "add", "subtract", "multiply", "divide", "int_divide", "negate", "abs", "round" ->
+          Types.isDecimal(type)
+              ? type.getPrecision() == Types.MAX_DECIMAL_PRECISION
+              : Expr.getTypes(call.arguments()).stream()
+                  .anyMatch(operand -> !Types.isInteger(operand) || operand.equals(Types.BIGINT));
+      case "raise_error",
+          "exp",
+          "pow",
+          "sinh",
+          "cosh",
+          "cot",
+          "repeat",
+          "lpad",
+          "rpad",
+          "json_object" ->
+          true;
+      // A pattern or path from a column may be invalid.
+      default ->
+          (call.function().startsWith("regexp_") || call.function().startsWith("json_"))
+              && call.arguments().stream().skip(1).anyMatch(Expressions::hasColumns);
+    };
+  }
+
   /** A scalar function with a given result type. */
   static final class ScalarOperator extends SqlFunction {
     /** A filter over these functions lets Calcite turn an outer join into an inner one. */
@@ -59,6 +91,7 @@ public final class EngineOperators {
     final String function;
 
     private final boolean propagatesNull;
+    private final boolean canFail;
 
     ScalarOperator(Expr.Call call) {
       super(
@@ -69,6 +102,7 @@ public final class EngineOperators {
           null,
           SqlFunctionCategory.USER_DEFINED_FUNCTION);
       function = call.function();
+      canFail = canFail(call);
       propagatesNull =
           NULL_PROPAGATING.contains(function)
               || (function.equals("in")

@@ -72,7 +72,9 @@ public final class ExpressionConverter {
     if (expression instanceof ColumnReference column) {
       return builder.makeInputRef(type, column.index());
     }
-    if (expression instanceof Expr.Call call && Expressions.hasColumns(call)) {
+    // An error stays visible, because it restricts where a condition may be evaluated.
+    if (expression instanceof Expr.Call call
+        && (Expressions.hasColumns(call) || call.function().equals("raise_error"))) {
       SqlOperator operator = STANDARD_OPERATORS.get(call.function());
       if (operator == null) {
         operator = new EngineOperators.ScalarOperator(call);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Comparisons and IN lists. Exact numbers are compared exactly, with each other and with text. */
 final class ComparisonResolver {
@@ -49,7 +50,9 @@ final class ComparisonResolver {
     List<Expr> operands = jsonFunctions.convertForComparison(arguments);
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
-      return compareInCommonType(function, operands);
+      return compareInCommonType(
+          function,
+          EQUALITY_TESTS.contains(function) ? refuseAmbiguousDoubles(operands) : operands);
     }
     DataType textType = findTextType(operands);
     List<Expr> converted =
@@ -60,6 +63,23 @@ final class ComparisonResolver {
     return EQUALITY_TESTS.contains(function)
         ? compareKeys(function, converted)
         : compareInTwoSteps(function, converted);
+  }
+
+  /** A DOUBLE from 2^53, such as a JavaScript number, would match several neighboring keys. */
+  private List<Expr> refuseAmbiguousDoubles(List<Expr> operands) {
+    Predicate<Expr> isDoubleConstant =
+        value -> Types.isFloatingPoint(value.type()) && Expressions.isConstant(value);
+    List<Expr> others = operands.stream().filter(isDoubleConstant.negate()).toList();
+    if (!NumericText.areExactOrText(others) || others.stream().allMatch(Expressions::isConstant)) {
+      return operands;
+    }
+    return operands.stream()
+        .map(
+            value ->
+                isDoubleConstant.test(value)
+                    ? functions.resolveCall("check unambiguous", value)
+                    : value)
+        .toList();
   }
 
   /** Only a plain comparison of a column with a constant seeks and prunes. */

@@ -8,7 +8,10 @@ import org.apache.calcite.plan.RelRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.rel.rules.FilterJoinRule.FilterIntoJoinRule;
 import org.apache.calcite.rel.rules.FilterJoinRule.JoinConditionPushRule;
@@ -20,11 +23,14 @@ final class PredicatePushDown {
       HepProgram.builder()
           .addRuleCollection(
               List.of(
+                  new FallibleFilterRule(),
                   new FilterIntoJoin(),
                   new JoinConditionPush(),
-                  withoutSimplification(CoreRules.FILTER_MERGE),
-                  withoutSimplification(CoreRules.FILTER_PROJECT_TRANSPOSE),
-                  withoutSimplification(CoreRules.FILTER_AGGREGATE_TRANSPOSE),
+                  matchMovableFilter(CoreRules.FILTER_MERGE.config, Filter.class).toRule(),
+                  matchMovableFilter(CoreRules.FILTER_PROJECT_TRANSPOSE.config, Project.class)
+                      .toRule(),
+                  matchMovableFilter(CoreRules.FILTER_AGGREGATE_TRANSPOSE.config, Aggregate.class)
+                      .toRule(),
                   withoutSimplification(CoreRules.FILTER_SET_OP_TRANSPOSE),
                   withoutSimplification(CoreRules.FILTER_SORT_TRANSPOSE),
                   withoutSimplification(CoreRules.PROJECT_MERGE),
@@ -50,6 +56,18 @@ final class PredicatePushDown {
     return rule.config.withRelBuilderFactory(Algebra.BUILDER_FACTORY).toRule();
   }
 
+  private static RelRule.Config matchMovableFilter(
+      RelRule.Config config, Class<? extends RelNode> inputClass) {
+    return config
+        .withRelBuilderFactory(Algebra.BUILDER_FACTORY)
+        .withOperandSupplier(
+            filter ->
+                filter
+                    .operand(Filter.class)
+                    .predicate(FallibleFilterRule::isMovable)
+                    .oneInput(input -> input.operand(inputClass).anyInputs()));
+  }
+
   // Both rules would rewrite a = x AND a = y to a = x AND x = y. That keeps TRUE but exchanges
   // FALSE and NULL, which changes the result of a mark join. JoinGraph infers equalities for inner
   // joins.
@@ -57,8 +75,7 @@ final class PredicatePushDown {
   private static final class FilterIntoJoin extends FilterIntoJoinRule {
     FilterIntoJoin() {
       super(
-          FilterIntoJoinRuleConfig.DEFAULT
-              .withRelBuilderFactory(Algebra.BUILDER_FACTORY)
+          matchMovableFilter(FilterIntoJoinRuleConfig.DEFAULT, Join.class)
               .as(FilterIntoJoinRuleConfig.class));
     }
 
