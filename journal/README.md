@@ -39,6 +39,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Labels that outlive their rows](label-lifecycle.md)
 - [Metadata at a million tablets and 50 million labels](metadata-scale.md)
 - [Placement: fewer nodes per partition](placement.md)
+- [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
 - [Adopting a live tier](adoption.md)
 
@@ -64,6 +65,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Salted hashes with a login protocol that has no salt](password-storage.md)
 - [A plan cache for changing literals](plan-cache.md)
 - [Replica choice, retries and hedging](replica-choice.md)
+- [Queries that can stop a storage node](fragment-limits.md)
 - [The result cache](result-cache.md)
 - [The SQL front end](sql-front-end.md)
 - [Decorrelating subqueries](subquery-decorrelation.md)

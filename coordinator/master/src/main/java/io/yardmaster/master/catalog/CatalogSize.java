@@ -26,8 +26,10 @@ import java.util.function.ToLongFunction;
  * @param byteCount the estimated heap on each coordinator
  */
 record CatalogSize(long replicaCount, long byteCount) {
-  /** A database, table, view, partition or account, with its map entries. */
+  /** A database, table, view or account, with its name and map entries. */
   private static final int OBJECT_BYTES = 800;
+
+  private static final int PARTITION_BYTES = 300;
 
   /** A column, property, key value or grant, without its text. */
   private static final int ELEMENT_BYTES = 250;
@@ -117,29 +119,33 @@ record CatalogSize(long replicaCount, long byteCount) {
   }
 
   private static long estimateTableBytes(TableDefinition table) {
-    return estimateBytes(
-        table, table.getColumnsCount() + table.getPropertiesCount() + table.getIndexClausesCount());
+    return OBJECT_BYTES
+        + estimateBytes(
+            table,
+            table.getColumnsCount() + table.getPropertiesCount() + table.getIndexClausesCount());
   }
 
   private static long estimatePartitionBytes(PartitionDefinition partition) {
-    return estimateBytes(
-        partition,
-        partition.getLowerBound().getValuesCount()
-            + partition.getUpperBound().getValuesCount()
-            + sum(partition.getListKeysList(), PartitionKey::getValuesCount));
+    return PARTITION_BYTES
+        + estimateBytes(
+            partition,
+            partition.getLowerBound().getValuesCount()
+                + partition.getUpperBound().getValuesCount()
+                + sum(partition.getListKeysList(), PartitionKey::getValuesCount));
   }
 
   private static long estimateViewBytes(ViewDefinition view) {
-    return estimateBytes(view, view.getColumnNamesCount());
+    return OBJECT_BYTES + estimateBytes(view, view.getColumnNamesCount());
   }
 
   private static long estimateAccountBytes(Account account) {
-    return estimateBytes(account, account.getGrantsCount() + account.getRoleNamesCount());
+    return OBJECT_BYTES
+        + estimateBytes(account, account.getGrantsCount() + account.getRoleNamesCount());
   }
 
   /** A Java string takes up to two bytes for each byte of UTF-8. */
   private static long estimateBytes(MessageLite definition, long elementCount) {
-    return OBJECT_BYTES + 2L * definition.getSerializedSize() + elementCount * ELEMENT_BYTES;
+    return 2L * definition.getSerializedSize() + elementCount * ELEMENT_BYTES;
   }
 
   private static <T> long sum(Collection<T> items, ToLongFunction<T> getSize) {

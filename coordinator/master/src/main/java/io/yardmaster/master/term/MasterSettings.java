@@ -65,7 +65,7 @@ public final class MasterSettings {
   public static final Setting<Long> MAX_CATALOG_BYTES =
       Setting.ofBytes(
           "max_catalog_bytes",
-          "256MiB",
+          "1GiB",
           "Estimated heap for tables, partitions, views and accounts, including recycled ones, beyond which none is added. At most 3/16 of the master's heap applies.");
 
   public static final Setting<Integer> MAX_RECYCLE_BIN_PERCENT =
