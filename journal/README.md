@@ -41,6 +41,8 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Placement: fewer nodes per partition](placement.md)
 - [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
+- [A pre-committed load cannot be repaired](precommit-durability.md)
+- [Remembering a diverged replica](diverged-replicas.md)
 - [Adopting a live tier](adoption.md)
 
 ## Loads
