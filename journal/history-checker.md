@@ -35,7 +35,8 @@ middle. Loads that share a `TxnId` count as one.
   subsets with the same sum, and the checker would infer "this query saw that load" from a wrong
   one, and then report a later, correct query as stale. Hence the 40-bit column.
 - **Updates that move a row to another hub cancel out** under a hub filter: adding and removing the
-  same row sums to zero, which again gives two solutions. Updates therefore keep hub and customer.
+  same row sums to zero, which again gives two solutions. Updates therefore kept hub and customer,
+  until [the checker learned to find such loads](large-data-benchmark.md).
 
 ## A false alarm
 

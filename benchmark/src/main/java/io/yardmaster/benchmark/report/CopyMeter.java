@@ -19,9 +19,10 @@ public final class CopyMeter {
   /**
    * Copied and loaded data. A replica that moved twice counts once.
    *
+   * @param nodes the nodes that answered both times; copies to others are missing
    * @param loadedBytes all replicas of the loaded rows, at the mean size of a stored row
    */
-  public record Copies(long replicas, long copiedBytes, long loadedBytes) {}
+  public record Copies(int nodes, long replicas, long copiedBytes, long loadedBytes) {}
 
   private final Map<NodeProbe, LongSet> initialTabletsByNode = new ConcurrentHashMap<>();
   private final LongSet initialTablets = new LongOpenHashSet();
@@ -53,6 +54,7 @@ public final class CopyMeter {
         (double) sumBytes(stored)
             / Math.max(1, stored.stream().mapToLong(ReplicaInfo::getRowCount).sum());
     return new Copies(
+        replicas.size(),
         copies.size(),
         sumBytes(copies),
         Math.round(bytesPerRow * loadedRowCount * REPLICATION_FACTOR));
