@@ -79,6 +79,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 ## Testing
 
 - [Checking real answers under concurrent loads](history-checker.md)
+- [A benchmark with a day's rows](large-data-benchmark.md)
 - [A deterministic simulator](simulator.md)
 - [Faults on real processes](fault-harness.md)
 - [The target profile and power loss, on real machines](target-profile.md)
