@@ -146,20 +146,22 @@ class HistoryTest {
   }
 
   @Test
-  void acceptsAnswerAfterConcurrentLoadsMovedRowIntoFilterAndOutAgain() {
+  void infersNothingFromLoadsThatMoveRowIntoFilterAndOutAgain() {
     Row row = new Row(0, 1, 0, 0, 0, 1, 500, 77, 0);
     RowChanges insert = new RowChanges();
     insert.added().add(row);
-    history.recordLoad(new LoadRecord(TOTALS.table(), "insert", insert, 11, 12, Set.of()));
+    history.recordLoad(new LoadRecord(TOTALS.table(), "insert", insert, 14, 15, Set.of()));
     RowChanges move = new RowChanges();
     move.removed().add(row);
     move.added().add(new Row(0, 1, 1, 0, 0, 1, 500, 78, 0));
-    history.recordLoad(new LoadRecord(TOTALS.table(), "move", move, 13, 14, Set.of()));
-    Answer answer = new Answer(recordLoad(15, 16), List.of());
+    history.recordLoad(new LoadRecord(TOTALS.table(), "move", move, 16, 17, Set.of()));
+    Answer earlier = new Answer(recordLoad(0, 30), List.of());
+    Answer later = new Answer(earlier.digest().plus(recordLoad(0, 40)), List.of());
     Query query = new Query(TOTALS.table(), QueryShape.STATUSES_OF_HUB, List.of(0), 0, 0);
-    history.recordQuery(new QueryRecord(query, "coordinator", 10, 20, answer, false));
+    history.recordQuery(new QueryRecord(query, "coordinator", 10, 20, earlier, false));
+    history.recordQuery(new QueryRecord(query, "coordinator", 12, 13, later, false));
 
-    assertThat(history.checkRecords()).isEqualTo(new CheckResult(1, 0, List.of()));
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(2, 0, List.of()));
   }
 
   private Digest recordLoad(long sentNanos, long visibleNanos, Long... transactionIds) {
