@@ -72,7 +72,9 @@ public final class QueryPermit {
 
   /** Declares that the client has a batch, and that the query pauses until it asks for the next. */
   public void beginClientWait() {
-    if (permit != null) {
+    if (group == ResourceGroup.SMALL_QUERIES) {
+      release(); // Little of its scan remains, and dashboards must not wait for its client.
+    } else if (permit != null) {
       clientWaitStartNanos = clock.nanoTime();
       releaseTimer = clock.schedule(Duration.ofNanos(remainingClientWaitNanos), permit::close);
     }

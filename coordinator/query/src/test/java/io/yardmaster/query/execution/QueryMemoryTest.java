@@ -70,6 +70,22 @@ class QueryMemoryTest {
   }
 
   @Test
+  void returnsThePermitOfASmallQueryBeforeItsClientReads() {
+    warehouse.loadRandomRows(events, 150, new Random(1));
+
+    startLargeResult("slow");
+
+    assertThat(
+            fixture
+                .meterRegistry
+                .get("yardmaster.admission.used")
+                .tag("resource", "small_queries")
+                .gauge()
+                .value())
+        .isZero();
+  }
+
+  @Test
   void serializesJoinsThatDoNotFitTogetherAndAnswersASmallQueryMeanwhile() {
     warehouse.loadRandomRows(events, 50, new Random(1));
     // The join holds its right input while it waits for the slow nodes to return the left.
