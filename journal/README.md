@@ -75,6 +75,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Statements at the customer's catalog size, and at ten times their usual input](statements-at-scale.md)
 - [What each query optimization gains by itself](query-optimizations.md)
 - [Query shapes that the benchmark lacked](query-shapes.md)
+- [One owner for memory, queues and CPU time](admission.md)
 
 ## Testing
 
