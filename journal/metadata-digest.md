@@ -20,6 +20,9 @@ would give each coordinator its own catalog, and nothing compared them.
 Transaction decisions and command outcomes are left out of the sum: they hold error messages, and a release that reworded one would
 raise a permanent false alert. A differing commit still shows, in the versions.
 
+The first version summed once per entry, so the sum depended on how records were batched, which the simulator's seeds 1668, 2265 and
+2282 found. It now sums per record. The replay times below are those of the first version.
+
 A difference raises an alert and stops nobody, because the master may be the one that is wrong.
 
 ## Measured
