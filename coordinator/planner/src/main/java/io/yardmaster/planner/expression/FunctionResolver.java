@@ -70,6 +70,7 @@ public final class FunctionResolver {
       case "json_extract", "json_keys" -> JsonFunctionResolver.resolveExtraction(name, arguments);
       case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
+      case "engine nullif" -> OverloadResolver.resolveCall("nullif", arguments);
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
       case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));
       case "fail if null" -> resolveNullCheck(checkArgumentCount(name, arguments, 3, 3));

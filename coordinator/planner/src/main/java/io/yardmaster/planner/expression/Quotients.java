@@ -3,6 +3,7 @@ package io.yardmaster.planner.expression;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
@@ -63,7 +64,7 @@ public final class Quotients {
       return Set.of("sign", "int_divide", "format").contains(function) ? unrounded : call;
     }
     if (ROUNDING_FUNCTIONS.contains(function)) {
-      return BuiltInFunctions.REGISTRY.createCall(function, unrounded.arguments());
+      return resolveRounding(unrounded);
     }
     DataType wideType = widenType(type);
     List<Expr> arguments = new ArrayList<>(unrounded.arguments());
@@ -72,6 +73,22 @@ public final class Quotients {
           value -> Types.isDecimal(value.type()) ? Coercions.coerce(value, wideType) : value);
     }
     return declareType(new Expr.Call(function, wideType, arguments), type);
+  }
+
+  /** ROUND to a constant scale needs no guard digits, so it keeps all integer digits. */
+  private static Expr resolveRounding(Expr.Call call) {
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    Expr value = arguments.getFirst();
+    Expr digits = arguments.size() == 1 ? createConstant(0L) : arguments.getLast();
+    if (call.function().equals("round")
+        && digits instanceof Constant(_, Long scale)
+        && scale >= 0
+        && scale < value.type().getScale()) {
+      arguments.set(
+          0,
+          declareType(value, Types.createDecimal(Types.MAX_DECIMAL_PRECISION, scale.intValue())));
+    }
+    return BuiltInFunctions.REGISTRY.createCall(call.function(), arguments);
   }
 
   /** Returns the type with guard digits for {@code type}. They may take integer digits above 22. */

@@ -169,10 +169,32 @@ final class TemporalFunctionResolver {
 
   /** Makes a date_add or date_sub give NULL, and no error, outside the years 0000 to 9999. */
   private Expr.Call guardRange(Expr.Call shift) {
-    List<Expr> arguments = new ArrayList<>(shift.arguments());
-    arguments.set(
-        1, functions.resolveCall("valid amount for " + shift.function(), shift.arguments()));
-    return new Expr.Call(shift.function(), shift.type(), arguments);
+    Expr moment = shift.arguments().getFirst();
+    Expr amount = shift.arguments().get(1);
+    Expr unit = shift.arguments().getLast();
+    Expr isForward =
+        functions.resolveCall(
+            shift.function().equals("date_add") ? ">" : "<", amount, createConstant(0L));
+    if (moment instanceof Expr.Call
+        && !Expressions.isConstant(moment)
+        && Expressions.isConstant(amount)) {
+      // Testing the amount would compute the moment twice, and so 2^n times in n nested shifts.
+      amount = functions.resolveCall("valid amount", amount, unit);
+      Expr step = createConstant(shift.type().equals(Types.DATE) ? "day" : "microsecond");
+      moment =
+          functions.resolveCall(
+              "valid moment",
+              moment.castTo(shift.type()),
+              functions.resolveCall("min date").castTo(shift.type()),
+              functions.resolveCall("max datetime").castTo(shift.type()),
+              functions.resolveCall("abs", amount),
+              unit,
+              step,
+              isForward);
+    } else {
+      amount = functions.resolveCall("valid amount", moment, amount, unit, isForward);
+    }
+    return new Expr.Call(shift.function(), shift.type(), List.of(moment, amount, unit));
   }
 
   private Expr resolveFromUnixTime(Expr value) {
