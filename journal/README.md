@@ -72,6 +72,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [The SQL front end](sql-front-end.md)
 - [Decorrelating subqueries](subquery-decorrelation.md)
 - [Conversions: Doris's answer, MySQL's answer, or an error](conversions.md)
+- [Exact values on an engine that cannot change](exact-values.md)
 - [Statements at the customer's catalog size, and at ten times their usual input](statements-at-scale.md)
 - [What each query optimization gains by itself](query-optimizations.md)
 - [Query shapes that the benchmark lacked](query-shapes.md)
