@@ -24,8 +24,11 @@ would fail sorted files; always using read versions would fail updates of existi
 both forms, and commits the one with read versions only if a key was new. A two-phase load cannot be refused at its commit,
 so it writes no stored time and rejects new keys.
 
+No lookup sees the earlier rows of a streamed or two-phase load, so `DeletedKeys` tracks its deletions, and the load fails if it
+writes such a key again. It ignores sequence values, so it also refuses a rewrite after an outdated deletion.
+
 **Still open:** a streamed or two-phase update of existing keys has no read versions. If a key is deleted between its lookup
-and the commit, by another load or an earlier row of the same one, it comes back with NULL in the omitted columns.
+and the commit, by another load, it comes back with NULL in the omitted columns.
 
 ## Sums
 

@@ -5,6 +5,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.lookup.CheckedStream;
+import io.yardmaster.ingest.lookup.DeletedKeys;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.row.PartitionRouter;
@@ -52,6 +53,7 @@ public final class Load implements AutoCloseable {
   private final RowBuffer buffer;
   private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
+  private final Optional<DeletedKeys> deletedKeys;
   private final LongSet partitionIds = new LongOpenHashSet(2);
   private long tabletCount;
   private @Nullable CheckedStream stream;
@@ -87,6 +89,7 @@ public final class Load implements AutoCloseable {
                 localStartTime,
                 request.commitOptions().twoPhase())
             : Optional.empty();
+    deletedKeys = newKeyRule.map(rule -> new DeletedKeys(lookup, rule));
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -143,6 +146,11 @@ public final class Load implements AutoCloseable {
   public void appendConvertedRows(Batch rows, RowSelection selection) {
     newKeyRule.ifPresent(rule -> lookup.rejectNewKeys(rule, rows, selection, createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
+    deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));
+    // Only a group merges all rows of a load in order, and so can complete a rewritten key.
+    if (stream != null || request.commitOptions().twoPhase()) {
+      deletedKeys.ifPresent(DeletedKeys::requireNoRewrittenKey);
+    }
   }
 
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
@@ -165,6 +173,7 @@ public final class Load implements AutoCloseable {
   /** Aborts the load, unless {@link #commit} was called. */
   @Override
   public void close() {
+    deletedKeys.ifPresent(DeletedKeys::close);
     if (!ended) {
       ended = true;
       if (stream != null) {

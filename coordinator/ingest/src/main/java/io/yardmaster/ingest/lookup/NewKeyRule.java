@@ -149,7 +149,7 @@ public final class NewKeyRule implements MergeRule {
     return !isDeletion(rows, row) && stored.findValues(stored.getKey(rows, row)) == null;
   }
 
-  private boolean isDeletion(Batch rows, int row) {
+  boolean isDeletion(Batch rows, int row) {
     Vector markers = rows.getColumn(markerIndex);
     return !markers.isNull(row) && markers.getBoolean(row);
   }

@@ -60,6 +60,25 @@ class PartialUpdateTest {
         .containsExactly("[1, NULL, c]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeOrTwoPhaseLoadCannotRewriteKeyThatItDeleted(boolean twoPhase) {
+    createTable("");
+
+    database.assertLoadFails(
+        "deletes the key and writes it again",
+        "t",
+        "1,b,1\n".repeat(twoPhase ? 1 : 2 * LARGE_ROW_COUNT) + "1,c,0",
+        PARTIAL,
+        "columns:id,status,gone",
+        "merge_type:MERGE",
+        "delete:gone=1",
+        "two_phase_commit:" + twoPhase);
+
+    assertThat(database.executeSql("SELECT * FROM $db.t"))
+        .containsExactly("[1, 10, a, 2020-01-01 00:00:00]");
+  }
+
   @Test
   void newKeyWithoutNotNullColumnIsRejected() {
     createTable("");
