@@ -18,6 +18,8 @@ classified by its tables, so a cache hit on a large partition queued with the an
 | `AdmissionQueue` | Weighted permits for work that can wait, fair between users | The query queue, `MemoryBudget`, `MemoryAdmission` |
 | `RequestControl` | One request's deadline, cancellation and time slices | `QueryControl`, the waits of `StatementContext`, a park in `RowBatcher` |
 
+The code did not shrink: the main sources grew by about 1,350 lines, mostly for bounds that did not exist before.
+
 ## Decisions
 
 Alternatives without numbers were rejected by reasoning, and not built.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.master.warmup.StubEnvironment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TermTest {
@@ -12,10 +14,17 @@ class TermTest {
     try (ThreadEventLoop loop = new ThreadEventLoop("test")) {
       Term term = new Term(StubEnvironment.create(loop), 1, () -> {});
 
-      term.raiseAlert("node", image -> image.nodes().containsKey(7L), "About a dropped node");
-      term.raiseAlert("cluster", _ -> true, "About the cluster");
+      CompletableFuture<List<String>> alerts =
+          CompletableFuture.supplyAsync(
+              () -> {
+                term.raiseAlert(
+                    "node", image -> image.nodes().containsKey(7L), "About a dropped node");
+                term.raiseAlert("cluster", _ -> true, "About the cluster");
+                return term.getAlerts();
+              },
+              loop);
 
-      assertThat(term.getAlerts()).containsExactly("About the cluster");
+      assertThat(alerts.join()).containsExactly("About the cluster");
     }
   }
 }

@@ -31,8 +31,6 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that could take the heap, the threads or the connections of one small coordinator. */
 class OverloadTest {
@@ -96,15 +94,20 @@ class OverloadTest {
     client.executeSql("DROP VIEW d.listed");
   }
 
-  /** The first search is folded during planning, and the second is evaluated for each row. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT locate(repeat('a', 500000), repeat('a', 1000000))",
-        "SELECT repeat('a', 2 * n) LIKE repeat('a', n) FROM (SELECT 1 AS n UNION ALL SELECT 500000) t"
-      })
-  void refusesASearchThatCouldTakeMinutes(String sql) {
-    assertThatThrownBy(() -> client.executeSql(sql)).hasMessageContaining("maxStepCount");
+  @Test
+  void refusesToFoldASearchThatCouldTakeMinutes() {
+    assertThatThrownBy(
+            () -> client.executeSql("SELECT locate(repeat('a', 500000), repeat('a', 1000000))"))
+        .hasMessageContaining("maxStepCount");
+  }
+
+  @Test
+  void refusesSuchASearchForEachRow() {
+    String sql =
+        "SELECT repeat('a', 2 * n) LIKE repeat('a', n) FROM (SELECT 1 AS n UNION ALL SELECT 500000) t";
+
+    assertThatThrownBy(() -> client.executeSql(sql))
+        .hasMessageContaining("for one row, which exceeds the limit");
   }
 
   @Test
@@ -113,7 +116,7 @@ class OverloadTest {
         Map.of("columns", "n, id = locate(repeat('a', n), repeat('a', 1000000))");
 
     assertThat(client.sendStreamLoad("d", "events", headers, "500000\n").path("Message").asText())
-        .contains("maxStepCount");
+        .contains("for one row, which exceeds the limit");
   }
 
   @Test
