@@ -27,8 +27,10 @@ so it writes no stored time and rejects new keys.
 No lookup sees the earlier rows of a streamed or two-phase load, so `DeletedKeys` tracks its deletions, and the load fails if it
 writes such a key again. It ignores sequence values, so it also refuses a rewrite after an outdated deletion.
 
-**Still open:** a streamed or two-phase update of existing keys has no read versions. If a key is deleted between its lookup
-and the commit, by another load, it comes back with NULL in the omitted columns.
+A streamed or two-phase update of existing keys has no read versions, so at first a key that another load deleted in between came
+back with NULL. Read versions would starve it on a hot table, and do not cover the time after a pre-commit. So a commit now says
+whether it deletes, and only deletions conflict (`KeyDeletionReplay`). The cost: parallel two-phase writers that both delete and
+omit such a column refuse each other, and must send the column.
 
 ## Sums
 
@@ -36,8 +38,11 @@ A lookup for every load would slow all AGGREGATE tables for an overflow that alm
 sum of its absolute values for each partition, as a fraction of the type's limit, and replay adds these up. Below 1 no key
 can overflow. From there on, replay accepts only commits that read the partition, and none while it has a pre-commit.
 
-The bound never falls, and it does not count rows from before feature level 2 or an adoption. Treating those as unknown would
-make every load into such a partition look up, and would allow it one two-phase load at a time.
+The bound never falls. At first it counted rows from before feature level 2 or an adoption as 0, so those sums could still wrap.
+Now their bound is unknown, which requires a lookup. That alone would slow every adopted table for good, and allow it one
+two-phase load at a time. So the first load scans the partition once for sums beyond half of the limit, and journals 0.5 if there
+is none. Refusing loads while an older pre-commit is pending was rejected, since one abandoned pre-commit would stop a hot table:
+that load stays unchecked, as it was accepted, and its commit makes the bound unknown again.
 
 ## Measured
 

@@ -54,6 +54,10 @@ public final class Load implements AutoCloseable {
   private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
+
+  /** The options of this load if it commits outside a group. */
+  private final CommitOptions ownCommitOptions;
+
   private final LongSet partitionIds = new LongOpenHashSet(2);
   private long tabletCount;
   private @Nullable CheckedStream stream;
@@ -90,6 +94,10 @@ public final class Load implements AutoCloseable {
                 request.commitOptions().twoPhase())
             : Optional.empty();
     deletedKeys = newKeyRule.map(rule -> new DeletedKeys(lookup, rule));
+    ownCommitOptions =
+        request
+            .commitOptions()
+            .withKeysReadIndex(newKeyRule.isPresent() ? context.getImage().journalIndex() : 0);
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -162,7 +170,7 @@ public final class Load implements AutoCloseable {
                     converter.getSchema(),
                     buffer.takeRows(),
                     label,
-                    request.commitOptions(),
+                    ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
                     newKeyRule.isPresent() ? localStartTime : null))
             : stream.commit(buffer.takeRows(), label, this::createDeadline);
@@ -199,14 +207,14 @@ public final class Load implements AutoCloseable {
     }
     if (memory.isChunkFull() && !memory.tryGrowChunk()) {
       if (stream == null) {
-        stream =
-            new CheckedStream(lookup, converter.getSchema(), request.commitOptions(), newKeyRule);
+        stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
       }
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }
     buffer.appendRows(partitionId, rows);
     memory.setBufferBytes(buffer.getByteCount());
     if (partitionIds.add(partitionId)) {
+      lookup.awaitSumBound(converter.getSchema(), partitionId, this::createDeadline);
       tabletCount +=
           PartitionGuard.getLivePartition(context.getImage(), partitionId)
               .layout()

@@ -13,6 +13,7 @@ import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
@@ -77,7 +78,9 @@ public final class LoadService {
     memoryFactory = new LoadMemory.Factory(admission);
     VersionBudget budget = new VersionBudget(cluster, loop);
     context = new TransactionContext(cluster, loop, workers, budget);
-    lookup = new KeyLookup(context, scanner, admission.getMemory(MemoryShare.LOADS));
+    lookup =
+        new KeyLookup(
+            context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, lookup, budget);
     forwarder = new LoadForwarder(context, groupCommitter, this::commitForwardedLoad);

@@ -11,6 +11,9 @@ public enum Feature {
   /** The bound of the stored sums of each partition, which replay keeps and checks. */
   SUM_BOUNDS(2),
 
+  /** Deletions conflict with the partial updates that need their keys to exist. */
+  KEY_DELETION_CONFLICTS(2),
+
   /** CLEAN LABEL, and the record of which tables were replaced or truncated. */
   LABEL_LIFECYCLE(2),
 

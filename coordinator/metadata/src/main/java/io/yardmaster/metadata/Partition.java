@@ -8,7 +8,6 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
  * @param created whether its replicas exist, so that it can take loads. Until then it is empty.
  * @param committedVersion the version of the last committed transaction
  * @param visibleVersion the version that queries read
- * @param sumBound no stored integer or decimal SUM exceeds this fraction of its type's limit
  */
 public record Partition(
     long id,
@@ -19,7 +18,7 @@ public record Partition(
     long committedVersion,
     long visibleVersion,
     PartitionStatistics statistics,
-    double sumBound) {
+    WriteSummary writes) {
 
   /** The version of a new, empty replica (R1). */
   public static final long INITIAL_VERSION = 1;
@@ -33,12 +32,26 @@ public record Partition(
       long committedVersion,
       long visibleVersion,
       PartitionStatistics statistics) {
-    this(id, tableId, definition, layout, created, committedVersion, visibleVersion, statistics, 0);
+    this(
+        id,
+        tableId,
+        definition,
+        layout,
+        created,
+        committedVersion,
+        visibleVersion,
+        statistics,
+        WriteSummary.EMPTY);
   }
 
   /** Returns whether only a lookup can tell that a write with {@code addedBound} wraps no SUM. */
   public boolean mayOverflowSum(double addedBound) {
-    return addedBound > 0 && sumBound + addedBound >= 1;
+    return addedBound > 0 && (!hasSumBound() || writes.sumBound() + addedBound >= 1);
+  }
+
+  /** Returns false if the partition has rows whose sums no commit has bounded. */
+  public boolean hasSumBound() {
+    return writes.sumBound() > 0 || committedVersion == INITIAL_VERSION;
   }
 
   /** Returns whether no load is visible. Queries skip such a partition: it may lack replicas. */
@@ -61,7 +74,7 @@ public record Partition(
         committedVersion,
         visibleVersion,
         newStatistics,
-        sumBound);
+        writes);
   }
 
   public Partition withDefinition(PartitionDefinition newDefinition) {
@@ -74,7 +87,7 @@ public record Partition(
         committedVersion,
         visibleVersion,
         statistics,
-        sumBound);
+        writes);
   }
 
   public Partition withLayout(TabletLayout newLayout) {
@@ -87,7 +100,7 @@ public record Partition(
         committedVersion,
         visibleVersion,
         statistics,
-        sumBound);
+        writes);
   }
 
   public Partition withReplicasCreated() {
@@ -100,7 +113,7 @@ public record Partition(
         committedVersion,
         visibleVersion,
         statistics,
-        sumBound);
+        writes);
   }
 
   public Partition withNextVersionCommitted() {
@@ -113,7 +126,7 @@ public record Partition(
         committedVersion + 1,
         visibleVersion,
         statistics,
-        sumBound);
+        writes);
   }
 
   public Partition withNextVersionVisible(PartitionStatistics load) {
@@ -126,10 +139,10 @@ public record Partition(
         committedVersion,
         visibleVersion + 1,
         statistics.plus(load),
-        sumBound);
+        writes);
   }
 
-  public Partition withSumBoundAdded(double addedBound) {
+  public Partition withWrites(WriteSummary newWrites) {
     return new Partition(
         id,
         tableId,
@@ -139,6 +152,6 @@ public record Partition(
         committedVersion,
         visibleVersion,
         statistics,
-        Math.nextUp(sumBound + addedBound));
+        newWrites);
   }
 }

@@ -33,11 +33,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the stored rows of a load's keys. Thread-safe; all methods that read rows block. */
-public record KeyLookup(TransactionContext context, TableScanner scanner, Budget memory) {
+public record KeyLookup(
+    TransactionContext context, TableScanner scanner, Budget memory, SumBoundScanner sumScanner) {
   private static final int KEYS_PER_SCAN = 2048;
 
   /**
@@ -60,6 +62,11 @@ public record KeyLookup(TransactionContext context, TableScanner scanner, Budget
             bound ->
                 PartitionGuard.getLivePartition(image, bound.getKey())
                     .mayOverflowSum(bound.getValue()));
+  }
+
+  /** Gives the partition a bound of its sums if it lacks one, so that loads need no lookup. */
+  public void awaitSumBound(WriteSchema schema, long partitionId, LongSupplier deadline) {
+    sumScanner.awaitBound(this, schema, partitionId, deadline);
   }
 
   /** Rejects each selected row that would create a key, if {@code rule} allows none. */
@@ -155,7 +162,7 @@ public record KeyLookup(TransactionContext context, TableScanner scanner, Budget
                 .reduce((left, right) -> createCondition("and", List.of(left, right)))
                 .orElseThrow();
         scanner.scanRows(
-            new TableScanner.Scan(rule.table().id(), columns, predicate),
+            new TableScanner.Scan(rule.table().id(), List.of(), columns, predicate),
             image,
             context.getRemainingTime(deadlineNanos),
             stored::addScannedRows);
@@ -206,7 +213,7 @@ public record KeyLookup(TransactionContext context, TableScanner scanner, Budget
     return hasNull ? createCondition("or", List.of(isListed, isNull)) : isListed;
   }
 
-  private static Expr createCondition(String function, List<Expr> arguments) {
+  static Expr createCondition(String function, List<Expr> arguments) {
     return new Expr.Call(function, Types.BOOLEAN, arguments);
   }
 }

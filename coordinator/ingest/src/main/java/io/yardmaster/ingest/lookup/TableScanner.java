@@ -20,8 +20,11 @@ public interface TableScanner {
             ErrorCode.NOT_SUPPORTED, "This load service cannot read stored rows");
       };
 
-  /** The rows that satisfy {@code predicate}, which refers to {@code columns}. */
-  record Scan(long tableId, List<Column> columns, Expr predicate) {}
+  /**
+   * The rows that satisfy {@code predicate}, which refers to {@code columns}. No {@code
+   * partitionNames} select every partition.
+   */
+  record Scan(long tableId, List<String> partitionNames, List<Column> columns, Expr predicate) {}
 
   /** Reads at the visible versions of {@code image}, and blocks until the last batch. */
   void scanRows(Scan scan, MetadataImage image, Duration timeout, Consumer<Batch> consumer);

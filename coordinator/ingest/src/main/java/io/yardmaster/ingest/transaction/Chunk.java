@@ -3,7 +3,10 @@ package io.yardmaster.ingest.transaction;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.WriteItem;
@@ -11,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction sends to its tablets in one step. Immutable. */
@@ -22,11 +26,19 @@ public sealed interface Chunk {
     return Map.of();
   }
 
+  /** Returns whether the chunk may remove stored rows. */
+  boolean deletesRows();
+
   /** Sets the item's content for one tablet, if the chunk has any. */
   void setContent(long partitionId, int bucket, WriteItem.Builder item);
 
   /** A delete predicate for every tablet of the partitions. It is its transaction's only chunk. */
   record Deletion(List<Long> partitionIds, DeletePredicate predicate) implements Chunk {
+    @Override
+    public boolean deletesRows() {
+      return true;
+    }
+
     @Override
     public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
       item.setDeletePredicate(predicate);
@@ -34,7 +46,8 @@ public sealed interface Chunk {
   }
 
   /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
-  record Rows(Map<Long, @Nullable ColumnBatch[]> batches, Map<Long, Double> sumBounds)
+  record Rows(
+      Map<Long, @Nullable ColumnBatch[]> batches, Map<Long, Double> sumBounds, boolean deletesRows)
       implements Chunk {
     /**
      * Assigns rows to buckets (W7), on any thread.
@@ -64,7 +77,30 @@ public sealed interface Chunk {
         }
         batches.put(entry.getKey(), encoded);
       }
-      return new Rows(batches, SumColumn.computeBounds(schema, rows));
+      return new Rows(
+          batches, SumColumn.computeBounds(schema, rows), hasDeleteMarker(schema, rows, image));
+    }
+
+    private static boolean hasDeleteMarker(
+        WriteSchema schema, PartitionedRows rows, MetadataImage image) {
+      int markerIndex =
+          image
+              .catalog()
+              .findTable(schema.tableId())
+              .map(Table::definition)
+              .filter(TableDefinition::hasDeleteMarkerColumnId)
+              .map(
+                  table ->
+                      schema.findColumnIndexes(List.of(table.getDeleteMarkerColumnId())).getFirst())
+              .orElse(-1);
+      return markerIndex >= 0
+          && rows.batches().values().stream()
+              .anyMatch(
+                  batch -> {
+                    Vector markers = batch.getColumn(markerIndex);
+                    return IntStream.range(0, batch.getRowCount())
+                        .anyMatch(row -> !markers.isNull(row) && markers.getBoolean(row));
+                  });
     }
 
     /** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */

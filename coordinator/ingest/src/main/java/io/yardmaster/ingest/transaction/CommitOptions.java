@@ -10,13 +10,27 @@ import java.util.List;
  * @param twoPhase whether it is only pre-committed
  * @param minPrecommitTimeout replaces {@code load_precommit_timeout} if it is longer
  * @param readVersions it is refused if one of these partitions has a later version (S4)
+ * @param keysReadIndex unless 0, it is refused if its partitions have a deletion that was not
+ *     visible at this journal index
  */
 public record CommitOptions(
-    boolean twoPhase, Duration minPrecommitTimeout, List<PartitionVersion> readVersions) {
+    boolean twoPhase,
+    Duration minPrecommitTimeout,
+    List<PartitionVersion> readVersions,
+    long keysReadIndex) {
   public static final CommitOptions UNCONDITIONAL =
       new CommitOptions(false, Duration.ZERO, List.of());
 
+  public CommitOptions(
+      boolean twoPhase, Duration minPrecommitTimeout, List<PartitionVersion> readVersions) {
+    this(twoPhase, minPrecommitTimeout, readVersions, 0);
+  }
+
+  public CommitOptions withKeysReadIndex(long journalIndex) {
+    return new CommitOptions(twoPhase, minPrecommitTimeout, readVersions, journalIndex);
+  }
+
   CommitOptions withReadVersions(List<PartitionVersion> versions) {
-    return new CommitOptions(twoPhase, minPrecommitTimeout, versions);
+    return new CommitOptions(twoPhase, minPrecommitTimeout, versions, keysReadIndex);
   }
 }

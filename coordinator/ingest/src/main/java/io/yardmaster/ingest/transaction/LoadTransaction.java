@@ -52,6 +52,7 @@ public final class LoadTransaction {
   private final long txnId;
   private final ReplicaWriter writer;
   private final Map<Long, Double> sumBounds = new HashMap<>();
+  private boolean deletesRows;
   private boolean ended;
 
   private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
@@ -174,6 +175,7 @@ public final class LoadTransaction {
           "txnId=%d was aborted while a chunk waited".formatted(txnId));
     }
     chunk.sumBounds().forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
+    deletesRows |= chunk.deletesRows();
     return writer.writeChunk(chunk, last, deadlineNanos);
   }
 
@@ -201,7 +203,9 @@ public final class LoadTransaction {
             .setTxnId(txnId)
             .setTableId(schema.tableId())
             .addAllLabels(labels)
-            .addAllPartitions(Lists.transform(writer.getPartitionWrites(), this::addSumBound))
+            .addAllPartitions(
+                Lists.transform(
+                    writer.getPartitionWrites(), write -> describeWrite(write, options)))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
                 options.twoPhase() ? Math.max(1, precommitTimeout.toMillis()) : 0)
@@ -216,11 +220,17 @@ public final class LoadTransaction {
         .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
   }
 
-  private PartitionWrite addSumBound(PartitionWrite write) {
-    Double bound = sumBounds.get(write.getPartitionId());
-    return bound != null && context.getImage().supports(Feature.SUM_BOUNDS)
-        ? write.toBuilder().setSumBound(bound).build()
-        : write;
+  /** Adds what replay checks against other writes, as far as the feature level allows. */
+  private PartitionWrite describeWrite(PartitionWrite write, CommitOptions options) {
+    MetadataImage image = context.getImage();
+    PartitionWrite.Builder described = write.toBuilder();
+    if (image.supports(Feature.SUM_BOUNDS)) {
+      described.setSumBound(sumBounds.getOrDefault(write.getPartitionId(), 0.0));
+    }
+    if (image.supports(Feature.KEY_DELETION_CONFLICTS)) {
+      described.setDeletesKeys(deletesRows).setKeysReadIndex(options.keysReadIndex());
+    }
+    return described.build();
   }
 
   private CommitDecision handleOutcome(

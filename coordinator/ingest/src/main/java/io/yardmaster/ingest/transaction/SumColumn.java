@@ -67,6 +67,7 @@ public record SumColumn(int index, Column column) {
                 isDecimal ? values.getDecimal(row).doubleValue() : (double) values.getLong(row));
       }
     }
-    return ROUNDING_MARGIN * magnitude / getMaxValue().doubleValue();
+    // A bound of 0 stands for none.
+    return Math.nextUp(ROUNDING_MARGIN * magnitude / getMaxValue().doubleValue());
   }
 }

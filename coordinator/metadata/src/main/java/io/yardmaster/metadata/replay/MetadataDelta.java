@@ -11,12 +11,15 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
 /**
@@ -70,6 +73,15 @@ final class MetadataDelta {
 
   Partition getPartition(long partitionId) {
     return toImage().getPartition(partitionId);
+  }
+
+  /** Returns what the unfinished transactions in {@code state} write into the partition. */
+  Stream<PartitionWrite> streamWrites(long partitionId, TransactionState state) {
+    return transactions.values().stream()
+        .map(UnfinishedTransaction::getStatus)
+        .filter(status -> status.getState() == state)
+        .flatMap(status -> status.getPartitionsList().stream())
+        .filter(write -> write.getPartitionId() == partitionId);
   }
 
   void putPartition(Partition partition) {

@@ -1,54 +1,81 @@
 package io.yardmaster.metadata.replay;
 
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Keeps each partition's bound of its stored sums, which nodes would let wrap (R4). */
-record SumBoundReplay(MetadataDelta delta, Commit commit) {
-
+record SumBoundReplay(MetadataDelta delta) {
   /**
    * Returns a write that could make a sum wrap. A writer rules that out by reading the stored sums,
    * but cannot read the rows of a pre-committed load.
    */
-  Optional<PartitionWrite> findUncheckedWrite() {
-    return streamSumWrites()
+  Optional<PartitionWrite> findUncheckedWrite(Commit commit) {
+    return streamSumWrites(commit)
         .filter(
             write -> delta.getPartition(write.getPartitionId()).mayOverflowSum(write.getSumBound()))
-        .filter(write -> !wasRead(write.getPartitionId()) || hasPrecommit(write.getPartitionId()))
+        .filter(
+            write ->
+                !wasRead(commit, write.getPartitionId())
+                    || streamPrecommits(write.getPartitionId()).findAny().isPresent())
         .findFirst();
   }
 
   /** A pre-commit counts at once, since its commit cannot be refused. */
-  void addBounds() {
-    streamSumWrites()
+  void addBounds(Commit commit) {
+    streamSumWrites(commit)
         .forEach(
-            write ->
-                delta.putPartition(
-                    delta
-                        .getPartition(write.getPartitionId())
-                        .withSumBoundAdded(write.getSumBound())));
+            write -> {
+              Partition partition = delta.getPartition(write.getPartitionId());
+              if (partition.hasSumBound()) {
+                putBound(
+                    partition, Math.nextUp(partition.writes().sumBound() + write.getSumBound()));
+              }
+            });
   }
 
-  private Stream<PartitionWrite> streamSumWrites() {
+  /** A load that was pre-committed without a bound, as before an upgrade, invalidates the bound. */
+  void commitPrecommitted(TransactionStatus committed) {
+    for (PartitionWrite write : committed.getPartitionsList()) {
+      if (write.getSumBound() == 0) {
+        putBound(delta.getPartition(write.getPartitionId()), 0);
+      }
+    }
+  }
+
+  void setMeasuredBound(Command.SetSumBound command) {
+    delta.toImage().requireFeature(Feature.SUM_BOUNDS, "A bound of stored sums");
+    Partition partition = delta.getPartition(command.getPartitionId());
+    if (!partition.hasSumBound() && partition.committedVersion() == command.getVersion()) {
+      putBound(
+          partition,
+          streamPrecommits(partition.id())
+              .mapToDouble(PartitionWrite::getSumBound)
+              .reduce(command.getSumBound(), (total, bound) -> Math.nextUp(total + bound)));
+    }
+  }
+
+  private void putBound(Partition partition, double bound) {
+    delta.putPartition(partition.withWrites(partition.writes().withSumBound(bound)));
+  }
+
+  private Stream<PartitionWrite> streamSumWrites(Commit commit) {
     return commit.getPartitionsList().stream()
         .filter(write -> write.getSumBound() > 0 && delta.toImage().supports(Feature.SUM_BOUNDS));
   }
 
-  private boolean wasRead(long partitionId) {
-    return commit.getReadVersionsList().stream()
-        .anyMatch(read -> read.getPartitionId() == partitionId);
+  private Stream<PartitionWrite> streamPrecommits(long partitionId) {
+    return delta.streamWrites(partitionId, TransactionState.PRECOMMITTED);
   }
 
-  private boolean hasPrecommit(long partitionId) {
-    return delta.transactions.values().stream()
-        .map(UnfinishedTransaction::getStatus)
-        .filter(status -> status.getState() == TransactionState.PRECOMMITTED)
-        .flatMap(status -> status.getPartitionsList().stream())
-        .anyMatch(write -> write.getPartitionId() == partitionId);
+  private static boolean wasRead(Commit commit, long partitionId) {
+    return commit.getReadVersionsList().stream()
+        .anyMatch(read -> read.getPartitionId() == partitionId);
   }
 }

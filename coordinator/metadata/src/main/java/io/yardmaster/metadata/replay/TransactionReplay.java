@@ -58,7 +58,7 @@ record TransactionReplay(MetadataDelta delta) {
     if (refusal.isPresent()) {
       return toOutcome(markAborted(status, refusal.get()), takenLabels);
     }
-    new SumBoundReplay(delta, commit).addBounds();
+    new SumBoundReplay(delta).addBounds(commit);
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
             ? markPrecommitted(status, commit)
@@ -74,6 +74,7 @@ record TransactionReplay(MetadataDelta delta) {
       status =
           markCommitted(
               status, requireNonNull(delta.transactions.get(record.getTxnId())).getStaged());
+      new SumBoundReplay(delta).commitPrecommitted(status);
     }
     return toOutcome(status, List.of());
   }
@@ -139,6 +140,7 @@ record TransactionReplay(MetadataDelta delta) {
           load = load.withUpdateTime(delta.timeMillis);
         }
         delta.putPartition(partition.withNextVersionVisible(load));
+        new KeyDeletionReplay(delta).markVisible(write);
       }
     }
     delta.transactions = delta.transactions.minus(txnId);
@@ -168,7 +170,20 @@ record TransactionReplay(MetadataDelta delta) {
     }
     return findReadConflict(commit)
         .or(() -> findUnwritablePartition(commit))
-        .or(() -> findUncheckedSum(commit));
+        .or(() -> findUncheckedSum(commit))
+        .or(() -> findDeletionConflict(commit));
+  }
+
+  private Optional<Refusal> findDeletionConflict(Commit commit) {
+    return commit.getPartitionsList().stream()
+        .filter(new KeyDeletionReplay(delta)::hasConflict)
+        .findFirst()
+        .flatMap(
+            write ->
+                refuse(
+                    AbortCause.READ_CONFLICT,
+                    "in partitionId=%d, a deletion conflicts with a concurrent or pre-committed partial update that omits a NOT NULL or time-default column",
+                    write.getPartitionId()));
   }
 
   private Optional<Refusal> findReadConflict(Commit commit) {
@@ -186,8 +201,8 @@ record TransactionReplay(MetadataDelta delta) {
   }
 
   private Optional<Refusal> findUncheckedSum(Commit commit) {
-    return new SumBoundReplay(delta, commit)
-        .findUncheckedWrite()
+    return new SumBoundReplay(delta)
+        .findUncheckedWrite(commit)
         .flatMap(
             write ->
                 refuse(

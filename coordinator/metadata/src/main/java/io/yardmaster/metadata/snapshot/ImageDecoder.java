@@ -15,6 +15,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.WriteSummary;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.ImageEntry;
@@ -161,6 +162,6 @@ public final class ImageDecoder {
             entry.getMergedRowCount(),
             entry.getSizeBytes(),
             entry.getUpdateTimeMillis()),
-        entry.getSumBound());
+        new WriteSummary(entry.getSumBound(), entry.getLastDeletionIndex()));
   }
 }

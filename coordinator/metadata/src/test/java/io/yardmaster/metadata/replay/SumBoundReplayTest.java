@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.snapshot.ImageDecoder;
@@ -30,6 +31,38 @@ class SumBoundReplayTest extends ReplayTestBase {
     assertThat(commit(newCheckedCommit("b")).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
     abort(txnId);
     assertThat(commit(newCheckedCommit("b")).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
+  void rowsWithoutBoundNeedLookupsUntilTheirVersionIsMeasured() {
+    loadVisibly("before-upgrade");
+    assertThat(commit(newSumCommit("a")).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+    commit(newCheckedCommit("a"));
+
+    setBound(2);
+    assertThat(commit(newSumCommit("b")).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+    setBound(3);
+    assertThat(commit(newSumCommit("b")).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
+  void commitOfPrecommitWithoutBoundInvalidatesBound() {
+    long txnId = commit(newCommit("old", 1, 2, 3).setPrecommitTimeoutMillis(1000)).getTxnId();
+    commit(newSumCommit("a"));
+
+    commitPrecommitted(txnId);
+
+    assertThat(getPartition("p10").hasSumBound()).isFalse();
+  }
+
+  private void setBound(long version) {
+    execute(
+        Command.newBuilder()
+            .setSetSumBound(
+                Command.SetSumBound.newBuilder()
+                    .setPartitionId(getPartition("p10").id())
+                    .setVersion(version)
+                    .setSumBound(0.1)));
   }
 
   private Commit.Builder newSumCommit(String label) {

@@ -17,6 +17,22 @@ import org.junit.jupiter.api.Test;
 
 class TransactionReplayTest extends ReplayTestBase {
   @Test
+  void refusesUpdateOfKeysThatWereReadBeforeDeletionBecameVisible() {
+    Commit.Builder deletion = newCommit("deletion", 1, 2, 3);
+    deletion.getPartitionsBuilder(0).setDeletesKeys(true);
+    long txnId = commit(deletion).getTxnId();
+    Commit.Builder early = newCommit("early", 1, 2, 3);
+    early.getPartitionsBuilder(0).setKeysReadIndex(image.journalIndex());
+    markVisible(txnId, image.journalIndex());
+    Commit.Builder late = newCommit("late", 1, 2, 3);
+    late.getPartitionsBuilder(0).setKeysReadIndex(image.journalIndex());
+    loadVisibly("upsert");
+
+    assertThat(commit(early).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+    assertThat(commit(late).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
   void commitsLabelOnceWithinOneEntry() {
     List<Outcome> outcomes =
         applyAll(

@@ -8,7 +8,6 @@ import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Runs the lookups of loads as queries. */
@@ -21,7 +20,11 @@ public record QueryTableScanner(QueryExecutor executor) implements TableScanner 
       TableScanner.Scan scan, MetadataImage image, Duration timeout, Consumer<Batch> consumer) {
     LogicalPlan plan =
         new LogicalPlan.Scan(
-            scan.tableId(), List.of(), scan.columns(), scan.predicate(), Batch.TARGET_ROW_COUNT);
+            scan.tableId(),
+            scan.partitionNames(),
+            scan.columns(),
+            scan.predicate(),
+            Batch.TARGET_ROW_COUNT);
     try (QueryResult result =
         executor.execute(
             plan,

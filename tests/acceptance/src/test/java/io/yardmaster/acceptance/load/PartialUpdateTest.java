@@ -198,6 +198,33 @@ class PartialUpdateTest {
         .containsExactly("[" + LARGE_ROW_COUNT + "]");
   }
 
+  @Test
+  void deletionAndPrecommittedPartialUpdateExcludeEachOther() {
+    createTable("");
+    String conflict = "a deletion conflicts";
+
+    database.loadRows("t", "1,11", PARTIAL, "columns:id,kg", "two_phase_commit:true", "label:a");
+    assertThat(
+            database
+                .sendLoad("t", "1,0,a,2020-01-01", "merge_type:DELETE")
+                .path("Message")
+                .asText())
+        .contains(conflict);
+    database.loadRows("t", "2,20,b,2020-01-01");
+    database.commitLabel("a");
+    database.loadRows(
+        "t", "1,0,a,2020-01-01", "merge_type:DELETE", "two_phase_commit:true", "label:b");
+    assertThat(
+            database
+                .sendLoad("t", "1,12", PARTIAL, "columns:id,kg", "two_phase_commit:true")
+                .path("Message")
+                .asText())
+        .contains(conflict);
+    database.commitLabel("b");
+
+    assertThat(database.executeSql("SELECT id FROM $db.t")).containsExactly("[2]");
+  }
+
   private void setStatusInLargeLoad(String status) {
     String body =
         IntStream.rangeClosed(1, LARGE_ROW_COUNT)
