@@ -22,6 +22,7 @@
     <module>coordinator/ingest</module>
     <module>coordinator/sql</module>
     <module>coordinator/planner</module>
+    <module>coordinator/result-cache</module>
     <module>coordinator/query</module>
     <module>coordinator/statement</module>
     <module>coordinator/server</module>
@@ -248,6 +249,11 @@
       <dependency>
         <groupId>io.yardmaster</groupId>
         <artifactId>planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.yardmaster</groupId>
+        <artifactId>result-cache</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

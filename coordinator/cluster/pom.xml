@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cluster</artifactId>
-  <description>What every coordinator runs: the metadata view, the master client and peer health</description>
+  <description>What every coordinator runs: the metadata view, change events, the master client, table ownership and peer health</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,10 @@
     <dependency>
       <groupId>io.yardmaster</groupId>
       <artifactId>consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>engine</artifactId>
     </dependency>
   </dependencies>
 

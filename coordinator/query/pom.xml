@@ -25,6 +25,10 @@
       <artifactId>cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.yardmaster</groupId>
+      <artifactId>result-cache</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>

@@ -15,4 +15,6 @@ public record ClusterContext(
     PeerServer peerServer,
     MetadataView metadata,
     MasterClient master,
-    ClusterHealth health) {}
+    ClusterHealth health,
+    PeerHealth peerHealth,
+    ChangeFeed changes) {}

@@ -1,5 +1,6 @@
 package io.yardmaster.cluster;
 
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.metadata.FeatureLevel;
@@ -38,6 +39,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   }
 
   private final KeyValueStore store;
+  private final ChangeFeed changes = new ChangeFeed();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile MetadataImage sampledImage = MetadataImage.EMPTY;
@@ -45,6 +47,10 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   public MetadataStateMachine(KeyValueStore store) {
     this.store = store;
+  }
+
+  public ChangeFeed getChanges() {
+    return changes;
   }
 
   public MetadataImage getImage() {
@@ -87,6 +93,9 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
         sampledIntervalNumber = intervalNumber;
         sampledImage = applied.image();
       }
+      if (!applied.versionChanges().isEmpty()) {
+        changes.onVisible(applied.versionChanges());
+      }
       publishImage(applied.image());
       return applied;
     } catch (InvalidProtocolBufferException e) {
@@ -102,6 +111,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   @Override
   public void loadSnapshot(Path directory) throws IOException {
+    changes.onReset();
     publishImage(SnapshotFiles.readSnapshot(directory, store));
   }
 

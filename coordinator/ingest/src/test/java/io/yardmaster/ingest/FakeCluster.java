@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.cluster.ChangeFeed;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ClusterHealth;
+import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
@@ -59,16 +61,19 @@ final class FakeCluster implements ClusterHealth, PeerClient {
       String address = "coordinator:" + index;
       coordinators.add(CoordinatorStatus.newBuilder().setRpcAddress(address).build());
       Settings settings = Settings.DEFAULTS.with(CoordinatorSettings.RPC_ADDRESS, address);
+      Endpoint endpoint = new Endpoint(address);
       ClusterContext context =
           new ClusterContext(
               settings,
               new SimpleMeterRegistry(),
               this::callNode,
               this,
-              new Endpoint(address),
+              endpoint,
               master,
               master,
-              this);
+              this,
+              new PeerHealth(this, endpoint, master, this, loop),
+              new ChangeFeed());
       contexts.add(context);
       services.add(
           new LoadService(

@@ -11,6 +11,7 @@ import io.yardmaster.cluster.LocalMetadataView;
 import io.yardmaster.cluster.MasterChannel;
 import io.yardmaster.cluster.MasterMethods;
 import io.yardmaster.cluster.MetadataDigester;
+import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
@@ -105,7 +106,10 @@ public final class Master implements LeadershipListener {
             environment.peerServer(),
             metadata,
             client,
-            heartbeat);
+            heartbeat,
+            new PeerHealth(
+                environment.peerClient(), environment.peerServer(), metadata, heartbeat, loop),
+            environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
     return cluster;
   }

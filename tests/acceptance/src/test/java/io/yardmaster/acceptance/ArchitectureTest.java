@@ -33,6 +33,7 @@ class ArchitectureTest {
           "ingest",
           "sql",
           "planner",
+          "result-cache",
           "query",
           "statement",
           "server");
@@ -52,14 +53,15 @@ class ArchitectureTest {
       rpc,          common protocol
       consensus,    common rpc
       metadata,     common protocol
-      cluster,      common protocol rpc consensus metadata
+      cluster,      common protocol engine rpc consensus metadata
       master,       common protocol rpc consensus metadata cluster
       ingest,       common admission protocol engine rpc consensus metadata cluster
       sql,          common admission
       planner,      common admission protocol engine sql metadata
-      query,        common admission protocol engine rpc metadata cluster sql planner
+      result-cache, common admission protocol engine rpc metadata cluster sql planner
+      query,        common admission protocol engine rpc metadata cluster sql planner result-cache
       statement,    common admission protocol engine rpc consensus metadata cluster sql planner query ingest
-      server,       common admission protocol engine rpc consensus metadata cluster sql planner query ingest statement master
+      server,       common admission protocol engine rpc consensus metadata cluster sql planner result-cache query ingest statement master
       """)
   void usesOnlyAllowedModules(String module, String allowedModules) {
     List<String> allowed = List.of((module + " " + allowedModules).split(" "));

@@ -1,12 +1,10 @@
 package io.yardmaster.ingest.group;
 
-import io.yardmaster.cluster.proto.CoordinatorStatus;
-import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.cluster.TableOwnership;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
-import io.yardmaster.ingest.proto.Probe;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -15,12 +13,9 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Sends all small loads of a table to one live coordinator, so that they form one group there and
@@ -35,52 +30,32 @@ public final class LoadForwarder implements LoadCommitter {
 
   private final TransactionContext context;
   private final LoadCommitter localCommitter;
-  private final String ownAddress;
-  private final Map<String, PeerWatchdog> watchdogs = new ConcurrentHashMap<>();
+  private final TableOwnership ownership;
 
   /** {@code forwardCommitter} takes the loads that other coordinators send here. */
   public LoadForwarder(
       TransactionContext context, LoadCommitter localCommitter, LoadCommitter forwardCommitter) {
     this.context = context;
     this.localCommitter = localCommitter;
-    ownAddress = context.cluster().settings().get(CoordinatorSettings.RPC_ADDRESS);
+    ownership = new TableOwnership(context.cluster());
     context.cluster().peerServer().register(FORWARD, load -> receiveLoad(load, forwardCommitter));
-    context.cluster().peerServer().register(PeerWatchdog.PROBE, this::answerProbe);
   }
 
   @Override
   public CompletableFuture<LoadResult> commitLoad(BufferedLoad load) {
-    String address = chooseCoordinator(load.schema().tableId());
-    if (address.equals(ownAddress)
+    Optional<String> owner = ownership.findRemoteOwner(load.schema().tableId());
+    if (owner.isEmpty()
         || (load.newKeyTime() != null && !context.getImage().supports(Feature.NEW_KEY_LOOKUP))) {
-      return localCommitter.commitLoad(load);
-    }
-    PeerWatchdog watchdog =
-        watchdogs.computeIfAbsent(address, _ -> new PeerWatchdog(context, address));
-    if (!watchdog.checkHealth()) {
       return localCommitter.commitLoad(load);
     }
     Duration timeout =
         context.getRemainingTime(load.deadlineNanos()).plus(context.publishTimeout());
-    return watchdog
-        .watchForward(
-            context
-                .cluster()
-                .peerClient()
-                .call(address, FORWARD, ForwardedLoads.encodeLoad(load, context), timeout))
+    return context
+        .cluster()
+        .peerHealth()
+        .callPeer(owner.get(), FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
         .thenApply(ForwardedLoads::decodeResult)
         .exceptionallyCompose(thrown -> recoverForward(load, YardmasterException.from(thrown)));
-  }
-
-  /** Rendezvous hashing: when a coordinator comes or goes, only its own tables move. */
-  private String chooseCoordinator(long tableId) {
-    return context.cluster().health().getLiveCoordinators().stream()
-        .map(CoordinatorStatus::getRpcAddress)
-        .max(
-            Comparator.comparingLong(
-                address ->
-                    HashCommon.murmurHash3(HashCommon.murmurHash3(tableId) + address.hashCode())))
-        .orElse(ownAddress);
   }
 
   private CompletableFuture<LoadResult> recoverForward(
@@ -119,16 +94,5 @@ public final class LoadForwarder implements LoadCommitter {
             _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)),
             context.getRowExecutor(load.getSerializedSize()))
         .thenApply(ForwardedLoads::encodeResult);
-  }
-
-  private CompletableFuture<Probe> answerProbe(Probe probe) {
-    return switch (context.cluster().health().getJournalStatus().state()) {
-      case LEADER, FOLLOWER, OBSERVER -> CompletableFuture.completedFuture(probe);
-      // An election must not fail the probe: every forwarded load would then be written twice.
-      case NO_LEADER -> context.cluster().metadata().awaitReadBarrier().thenApply(_ -> probe);
-      case RECOVERING, FAILED ->
-          CompletableFuture.failedFuture(
-              new YardmasterException(ErrorCode.UNAVAILABLE, "This coordinator has no master"));
-    };
   }
 }

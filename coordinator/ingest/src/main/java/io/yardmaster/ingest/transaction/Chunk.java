@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
@@ -10,6 +11,7 @@ import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.WriteItem;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,21 @@ public sealed interface Chunk {
   /** Returns whether the chunk may remove stored rows. */
   boolean deletesRows();
 
+  /** Returns the content of each partition, for change listeners. */
+  List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema);
+
   /** Sets the item's content for one tablet, if the chunk has any. */
   void setContent(long partitionId, int bucket, WriteItem.Builder item);
 
   /** A delete predicate for every tablet of the partitions. It is its transaction's only chunk. */
   record Deletion(List<Long> partitionIds, DeletePredicate predicate) implements Chunk {
+    @Override
+    public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
+      return partitionIds.stream()
+          .<WrittenChunk>map(id -> new WrittenChunk.Deletion(txnId, id, predicate))
+          .toList();
+    }
+
     @Override
     public boolean deletesRows() {
       return true;
@@ -47,7 +59,10 @@ public sealed interface Chunk {
 
   /** Encoded rows by partition id and bucket. All replicas of a tablet share one encoding. */
   record Rows(
-      Map<Long, @Nullable ColumnBatch[]> batches, Map<Long, Double> sumBounds, boolean deletesRows)
+      Map<Long, Batch> sourceBatches,
+      Map<Long, @Nullable ColumnBatch[]> batches,
+      Map<Long, Double> sumBounds,
+      boolean deletesRows)
       implements Chunk {
     /**
      * Assigns rows to buckets (W7), on any thread.
@@ -78,7 +93,10 @@ public sealed interface Chunk {
         batches.put(entry.getKey(), encoded);
       }
       return new Rows(
-          batches, SumColumn.computeBounds(schema, rows), hasDeleteMarker(schema, rows, image));
+          rows.batches(),
+          batches,
+          SumColumn.computeBounds(schema, rows),
+          hasDeleteMarker(schema, rows, image));
     }
 
     private static boolean hasDeleteMarker(
@@ -113,6 +131,17 @@ public sealed interface Chunk {
     @Override
     public Collection<Long> partitionIds() {
       return batches.keySet();
+    }
+
+    @Override
+    public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
+      List<WrittenChunk> chunks = new ArrayList<>(sourceBatches.size());
+      sourceBatches.forEach(
+          (id, batch) ->
+              chunks.add(
+                  new WrittenChunk.Rows(
+                      txnId, id, chunkIndex, schema.columns(), schema.partial(), batch)));
+      return chunks;
     }
 
     @Override

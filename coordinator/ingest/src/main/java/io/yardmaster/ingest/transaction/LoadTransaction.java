@@ -53,6 +53,7 @@ public final class LoadTransaction {
   private final ReplicaWriter writer;
   private final Map<Long, Double> sumBounds = new HashMap<>();
   private boolean deletesRows;
+  private int chunkCount;
   private boolean ended;
 
   private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
@@ -176,7 +177,9 @@ public final class LoadTransaction {
     }
     chunk.sumBounds().forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
     deletesRows |= chunk.deletesRows();
-    return writer.writeChunk(chunk, last, deadlineNanos);
+    CompletableFuture<Void> write = writer.writeChunk(chunk, last, deadlineNanos);
+    context.cluster().changes().onWrite(chunk.splitByPartition(txnId, chunkCount++, schema));
+    return write;
   }
 
   /** A partition is in the image a moment before the nodes have created its replicas. */

@@ -44,6 +44,7 @@ public final class JournalReplay {
     MetadataImage currentImage =
         new MetadataDelta(new History(versionedStore, image), index, /* timeMillis= */ 0).accept();
     List<Outcome> outcomes = new ArrayList<>(entry.getRecordsCount());
+    List<VersionChange> versionChanges = new ArrayList<>();
     for (JournalRecord record : entry.getRecordsList()) {
       History history = new History(versionedStore, currentImage);
       ByteString requestId = record.getCommand().getRequestId();
@@ -54,6 +55,7 @@ public final class JournalReplay {
           MetadataDelta delta = new MetadataDelta(history, index, entry.getTimeMillis());
           outcome = applyRecord(delta, term, record);
           currentImage = delta.accept();
+          versionChanges.addAll(delta.versionChanges);
         } catch (UncheckedIOException e) {
           throw e;
         } catch (RuntimeException e) {
@@ -67,7 +69,7 @@ public final class JournalReplay {
       currentImage = updateLabelChecksum(new History(versionedStore, currentImage));
     }
     versionedStore.flush(index);
-    return new AppliedEntry(currentImage, outcomes);
+    return new AppliedEntry(currentImage, outcomes, versionChanges);
   }
 
   /** Returns whether replay would accept {@code change} as the next record. Changes nothing. */

@@ -40,6 +40,8 @@ final class MetadataDelta {
   /** The history before this record. */
   final History history;
 
+  final List<VersionChange> versionChanges = new ArrayList<>();
+
   private final List<Consumer<History>> historyWrites = new ArrayList<>();
 
   MetadataDelta(History history, long journalIndex, long timeMillis) {

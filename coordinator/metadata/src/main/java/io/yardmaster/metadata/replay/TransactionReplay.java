@@ -139,7 +139,15 @@ record TransactionReplay(MetadataDelta delta) {
         if (delta.toImage().supports(Feature.PARTITION_STATISTICS)) {
           load = load.withUpdateTime(delta.timeMillis);
         }
-        delta.putPartition(partition.withNextVersionVisible(load));
+        Partition visible = partition.withNextVersionVisible(load);
+        delta.putPartition(visible);
+        delta.versionChanges.add(
+            new VersionChange(
+                partition,
+                visible,
+                txnId,
+                write.getRowCount(),
+                transaction.getStatus().getLostRowsDiscarded()));
         new KeyDeletionReplay(delta).markVisible(write);
       }
     }

@@ -1,7 +1,8 @@
-package io.yardmaster.ingest.group;
+package io.yardmaster.cluster;
 
-import io.yardmaster.ingest.proto.Probe;
-import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.cluster.proto.Probe;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
@@ -17,10 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices a paused or cut-off coordinator without the master, which may be that very coordinator. A
- * forward can rightly wait for its group, so silence only starts a probe, and the probe decides.
- * Thread-safe without a lock, since event loops share it with thousands of virtual threads.
+ * call can rightly take long, so silence only starts a probe, and the probe decides. Thread-safe
+ * without a lock, since event loops share it with thousands of virtual threads.
  */
 final class PeerWatchdog {
+  /** The method keeps the name under which release 0.1.0 answers it (S14). */
   static final RpcMethod<Probe, Probe> PROBE =
       new RpcMethod<>("ingest.probe", Probe.parser(), Probe.parser());
 
@@ -30,19 +32,21 @@ final class PeerWatchdog {
   /** Above the pauses of a busy coordinator, since a false alarm commits loads on two. */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
 
-  private final TransactionContext context;
+  private final PeerClient client;
+  private final EventLoop loop;
   private final String address;
 
-  /** Fails each pending forward, by its number. */
-  private final ConcurrentNavigableMap<Long, Consumer<Throwable>> pendingForwards =
+  /** Fails each pending call, by its number. */
+  private final ConcurrentNavigableMap<Long, Consumer<Throwable>> pendingCalls =
       new ConcurrentSkipListMap<>();
 
-  private final AtomicLong nextForwardNumber = new AtomicLong();
+  private final AtomicLong nextCallNumber = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
   private volatile boolean healthy = true;
 
-  PeerWatchdog(TransactionContext context, String address) {
-    this.context = context;
+  PeerWatchdog(PeerClient client, EventLoop loop, String address) {
+    this.client = client;
+    this.loop = loop;
     this.address = address;
   }
 
@@ -55,26 +59,24 @@ final class PeerWatchdog {
   }
 
   /** Returns a copy of {@code reply} that times out early if a probe fails. */
-  <T> CompletableFuture<T> watchForward(CompletableFuture<T> reply) {
+  <T> CompletableFuture<T> watchCall(CompletableFuture<T> reply) {
     CompletableFuture<T> watched = reply.copy();
-    long forwardNumber = nextForwardNumber.getAndIncrement();
-    pendingForwards.put(forwardNumber, watched::completeExceptionally);
+    long callNumber = nextCallNumber.getAndIncrement();
+    pendingCalls.put(callNumber, watched::completeExceptionally);
     scheduleCheck();
-    return watched.whenComplete((_, _) -> pendingForwards.remove(forwardNumber));
+    return watched.whenComplete((_, _) -> pendingCalls.remove(callNumber));
   }
 
   private void scheduleCheck() {
     if (checking.compareAndSet(false, true)) {
-      long firstLaterNumber = nextForwardNumber.get();
-      context.loop().schedule(CHECK_INTERVAL, () -> checkPeer(firstLaterNumber));
+      long firstLaterNumber = nextCallNumber.get();
+      loop.schedule(CHECK_INTERVAL, () -> checkPeer(firstLaterNumber));
     }
   }
 
   private void checkPeer(long firstLaterNumber) {
-    if (!healthy || pendingForwards.lowerKey(firstLaterNumber) != null) {
-      context
-          .cluster()
-          .peerClient()
+    if (!healthy || pendingCalls.lowerKey(firstLaterNumber) != null) {
+      client
           .call(address, PROBE, Probe.getDefaultInstance(), PROBE_TIMEOUT)
           .whenComplete((_, failure) -> finishCheck(failure == null));
     } else {
@@ -85,13 +87,14 @@ final class PeerWatchdog {
   private void finishCheck(boolean peerHealthy) {
 
     if (healthy && !peerHealthy) {
-      logger.info("The coordinator at {} failed a probe; its tables' loads commit here", address);
+      logger.info(
+          "The coordinator at {} failed a probe; this one does the work for its tables", address);
     }
     healthy = peerHealthy;
     checking.set(false);
     List<Consumer<Throwable>> abandoned =
-        peerHealthy ? List.of() : List.copyOf(pendingForwards.values());
-    if (!pendingForwards.isEmpty()) {
+        peerHealthy ? List.of() : List.copyOf(pendingCalls.values());
+    if (!pendingCalls.isEmpty()) {
       scheduleCheck();
     }
     for (Consumer<Throwable> failureHandler : abandoned) {

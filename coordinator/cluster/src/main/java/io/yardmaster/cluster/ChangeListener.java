@@ -1,0 +1,22 @@
+package io.yardmaster.cluster;
+
+import io.yardmaster.metadata.replay.VersionChange;
+import java.util.List;
+
+/**
+ * Observes the changes of partitions' contents. It is called on the threads of loads and of the
+ * journal, so it must return at once and never throw.
+ */
+public interface ChangeListener {
+  /** Called when this coordinator sends {@code chunks} to the nodes, before their commit. */
+  default void onWrite(List<WrittenChunk> chunks) {}
+
+  /** Called after a journal entry has made versions visible, before its image is published. */
+  default void onVisible(List<VersionChange> changes) {}
+
+  /**
+   * Called before the image of a snapshot is published. The versions that it skips are not
+   * reported.
+   */
+  default void onReset() {}
+}

@@ -1,0 +1,62 @@
+package io.yardmaster.cluster;
+
+import com.google.protobuf.MessageLite;
+import io.yardmaster.cluster.proto.Probe;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Probes the coordinators whose replies are late, and answers their probes. Thread-safe. */
+public final class PeerHealth {
+  private final PeerClient client;
+  private final MetadataView metadata;
+  private final ClusterHealth health;
+  private final EventLoop loop;
+  private final Map<String, PeerWatchdog> watchdogs = new ConcurrentHashMap<>();
+
+  public PeerHealth(
+      PeerClient client,
+      PeerServer server,
+      MetadataView metadata,
+      ClusterHealth health,
+      EventLoop loop) {
+    this.client = client;
+    this.metadata = metadata;
+    this.health = health;
+    this.loop = loop;
+    server.register(PeerWatchdog.PROBE, this::answerProbe);
+  }
+
+  /** Returns false from a failed probe until one succeeds, and keeps probes going meanwhile. */
+  public boolean checkHealth(String address) {
+    return getWatchdog(address).checkHealth();
+  }
+
+  /** Like {@link PeerClient#call}, but times out early if the peer fails a probe. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callPeer(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return getWatchdog(address).watchCall(client.call(address, method, request, timeout));
+  }
+
+  private PeerWatchdog getWatchdog(String address) {
+    return watchdogs.computeIfAbsent(address, _ -> new PeerWatchdog(client, loop, address));
+  }
+
+  private CompletableFuture<Probe> answerProbe(Probe probe) {
+    return switch (health.getJournalStatus().state()) {
+      case LEADER, FOLLOWER, OBSERVER -> CompletableFuture.completedFuture(probe);
+      // An election must not fail the probe: every forwarded load would then be written twice.
+      case NO_LEADER -> metadata.awaitReadBarrier().thenApply(_ -> probe);
+      case RECOVERING, FAILED ->
+          CompletableFuture.failedFuture(
+              new YardmasterException(ErrorCode.UNAVAILABLE, "This coordinator has no master"));
+    };
+  }
+}
