@@ -126,6 +126,7 @@ final class LoadDelivery {
     switch (reply.outcome()) {
       case SUCCESS -> {
         transactionIds.add(reply.transactionId());
+        log.recordPhases(reply.microsByPhase());
         markVisible();
       }
       case FINISHED -> markVisible();

@@ -2,10 +2,15 @@ package io.yardmaster.benchmark.driver;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
-/** What one attempt of a load learned. */
-record LoadReply(Outcome outcome, long transactionId, String message) {
+/** What one attempt of a load learned. Only a success has {@code microsByPhase}. */
+record LoadReply(
+    Outcome outcome, long transactionId, String message, Map<String, Long> microsByPhase) {
+  private static final String PHASE_SUFFIX = "TimeUs";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   enum Outcome {
@@ -31,6 +36,21 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
     this(outcome, 0, "");
   }
 
+  LoadReply(Outcome outcome, long transactionId, String message) {
+    this(outcome, transactionId, message, Map.of());
+  }
+
+  private static Map<String, Long> parsePhases(JsonNode reply) {
+    Map<String, Long> microsByPhase = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> field : reply.properties()) {
+      if (field.getKey().endsWith(PHASE_SUFFIX)) {
+        microsByPhase.put(
+            Ascii.toLowerCase(field.getKey().replace(PHASE_SUFFIX, "")), field.getValue().asLong());
+      }
+    }
+    return microsByPhase;
+  }
+
   static LoadReply parseResponse(int httpStatus, byte[] body) {
     JsonNode reply;
     try {
@@ -42,7 +62,8 @@ record LoadReply(Outcome outcome, long transactionId, String message) {
       return new LoadReply(Outcome.FINISHED); // The reply to the second phase.
     }
     return switch (httpStatus == 200 ? reply.path("Status").asText() : "") {
-      case "Success" -> new LoadReply(Outcome.SUCCESS, reply.path("TxnId").asLong(), "");
+      case "Success" ->
+          new LoadReply(Outcome.SUCCESS, reply.path("TxnId").asLong(), "", parsePhases(reply));
       case "Label Already Exists" ->
           new LoadReply(
               switch (reply.path("ExistingJobStatus").asText()) {

@@ -1,16 +1,19 @@
 package io.yardmaster.benchmark.driver;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.yardmaster.testing.history.LoadRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
+import org.HdrHistogram.Histogram;
 
 /** The timing of every load, or of every query, and the errors on the way. Thread-safe. */
 public final class RequestLog {
@@ -40,6 +43,7 @@ public final class RequestLog {
   private final List<Timing> timings = new ArrayList<>();
   private final Map<String, ErrorKind> errorKinds = new HashMap<>();
   private final Map<String, RequestLog> parts = new ConcurrentSkipListMap<>();
+  private final Map<String, Histogram> microsByPhase = new LinkedHashMap<>();
   private final Optional<RequestLog> parent;
   private long refusalCount;
   private long connectionFailureCount;
@@ -73,6 +77,17 @@ public final class RequestLog {
   synchronized void recordTiming(Timing timing) {
     timings.add(timing);
     parent.ifPresent(log -> log.recordTiming(timing));
+  }
+
+  /** Records the times that a coordinator reported for the phases of one request. */
+  synchronized void recordPhases(Map<String, Long> phaseMicros) {
+    phaseMicros.forEach(
+        (phase, micros) ->
+            microsByPhase.computeIfAbsent(phase, _ -> new Histogram(3)).recordValue(micros));
+  }
+
+  public synchronized Map<String, Histogram> getMicrosByPhase() {
+    return ImmutableMap.copyOf(Maps.transformValues(microsByPhase, Histogram::copy));
   }
 
   /** Counts rows that became visible, or that a background reader received. */

@@ -62,6 +62,9 @@ public final class Report {
             && queries.latencyMs().p99() < 1000
             && rowsets.levelledOff());
     putSection("loads", loads);
+    putSection(
+        "load_phase_ms",
+        Maps.transformValues(traffic.loads().getMicrosByPhase(), PhaseSummary::ofMicros));
     putSection("queries", queries);
     putParts(traffic);
     putFailover(traffic, failedCoordinators);

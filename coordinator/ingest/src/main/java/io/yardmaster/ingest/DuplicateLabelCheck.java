@@ -56,7 +56,8 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
         result.state(),
         result.duplicate(),
         "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
-            .formatted(subject, describeRemedy(catalog)));
+            .formatted(subject, describeRemedy(catalog)),
+        result.times());
   }
 
   private String describeRemedy(Catalog catalog) {

@@ -14,6 +14,7 @@ import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.RowBuffer;
@@ -61,6 +62,7 @@ public final class Load implements AutoCloseable {
   private final LongSet partitionIds = new LongOpenHashSet(2);
   private long tabletCount;
   private @Nullable CheckedStream stream;
+  private long prepareNanos;
   private boolean ended;
 
   Load(
@@ -98,6 +100,11 @@ public final class Load implements AutoCloseable {
         request
             .commitOptions()
             .withKeysReadIndex(newKeyRule.isPresent() ? context.getImage().journalIndex() : 0);
+  }
+
+  /** Sets the time that the caller spent on the request before it began this load. */
+  public void setPrepareTime(Duration duration) {
+    prepareNanos = duration.toNanos();
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -163,6 +170,7 @@ public final class Load implements AutoCloseable {
 
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
+    long parseNanos = context.getElapsedNanos(startNanos);
     CompletableFuture<LoadResult> result =
         stream == null
             ? committer.commitLoad(
@@ -175,7 +183,15 @@ public final class Load implements AutoCloseable {
                     newKeyRule.isPresent() ? localStartTime : null))
             : stream.commit(buffer.takeRows(), label, this::createDeadline);
     memory.finishInput();
-    return endWith(result);
+    return endWith(
+        result.thenApply(
+            value ->
+                value.withTimes(
+                    value
+                        .times()
+                        .plus(LoadPhase.PARSE, parseNanos)
+                        .plusRemainder(LoadPhase.QUEUE, context.getElapsedNanos(startNanos))
+                        .plus(LoadPhase.PREPARE, prepareNanos))));
   }
 
   /** Aborts the load, unless {@link #commit} was called. */

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.TransactionState;
 import java.util.EnumSet;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Times loads by their outcome. Thread-safe. */
+/** Times loads by their outcome, and the phases of the successful ones. Thread-safe. */
 final class LoadMetrics {
   private enum Outcome {
     SUCCESS,
@@ -26,6 +27,7 @@ final class LoadMetrics {
   }
 
   private final Map<Outcome, Timer> timers;
+  private final Map<LoadPhase, Timer> phaseTimers;
 
   LoadMetrics(MeterRegistry registry) {
     timers =
@@ -34,11 +36,20 @@ final class LoadMetrics {
             outcome ->
                 registry.timer(
                     "yardmaster.load.duration", "status", Ascii.toLowerCase(outcome.name())));
+    phaseTimers =
+        Maps.toMap(
+            EnumSet.allOf(LoadPhase.class),
+            phase ->
+                registry.timer("yardmaster.load.phase", "phase", Ascii.toLowerCase(phase.name())));
   }
 
   void recordLoad(long durationNanos, @Nullable LoadResult result, @Nullable Throwable failure) {
-    requireNonNull(timers.get(classifyOutcome(result, failure)))
-        .record(durationNanos, TimeUnit.NANOSECONDS);
+    Outcome outcome = classifyOutcome(result, failure);
+    requireNonNull(timers.get(outcome)).record(durationNanos, TimeUnit.NANOSECONDS);
+    if (result != null && outcome == Outcome.SUCCESS) {
+      phaseTimers.forEach(
+          (phase, timer) -> timer.record(result.times().getNanos(phase), TimeUnit.NANOSECONDS));
+    }
   }
 
   private static Outcome classifyOutcome(@Nullable LoadResult result, @Nullable Throwable failure) {

@@ -8,6 +8,9 @@ public enum Feature {
   /** Forwarding a partial update whose new keys the receiver must complete or refuse. */
   NEW_KEY_LOOKUP(2),
 
+  /** The reply to a forwarded load has the time of each phase. */
+  LOAD_PHASE_TIMES(2),
+
   /** The bound of the stored sums of each partition, which replay keeps and checks. */
   SUM_BOUNDS(2),
 

@@ -1,15 +1,19 @@
 package io.yardmaster.ingest.group;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.ImmutableLongArray;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PhaseTimes;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Objects;
@@ -56,15 +60,18 @@ final class ForwardedLoads {
         load.getNewKeyTime().isEmpty() ? null : LocalDateTime.parse(load.getNewKeyTime()));
   }
 
-  static ForwardReply encodeResult(LoadResult result) {
+  static ForwardReply encodeResult(LoadResult result, MetadataImage image) {
+    PhaseTimes times = image.supports(Feature.LOAD_PHASE_TIMES) ? result.times() : PhaseTimes.NONE;
     return ForwardReply.newBuilder()
         .setTxnId(result.txnId())
         .setState(result.state())
         .setDuplicate(result.duplicate())
+        .addAllPhaseNanos(times.nanos().asList())
         .build();
   }
 
   static LoadResult decodeResult(ForwardReply reply) {
-    return new LoadResult(reply.getTxnId(), reply.getState(), reply.getDuplicate());
+    return new LoadResult(reply.getTxnId(), reply.getState(), reply.getDuplicate())
+        .withTimes(new PhaseTimes(ImmutableLongArray.copyOf(reply.getPhaseNanosList())));
   }
 }

@@ -11,6 +11,7 @@ import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import java.time.Duration;
@@ -244,7 +245,11 @@ public final class GroupCommitter implements LoadCommitter {
         (value, failure) -> {
           for (QueuedLoad queued : loads) {
             if (failure == null) {
-              queued.result().complete(value);
+              queued
+                  .result()
+                  .complete(
+                      value.withRemainder(
+                          LoadPhase.QUEUE, context.getElapsedNanos(queued.arrivalNanos())));
             } else {
               queued.result().completeExceptionally(failure);
             }

@@ -7,6 +7,7 @@ import io.yardmaster.ingest.proto.ForwardReply;
 import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadCommitter;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Feature;
@@ -48,6 +49,7 @@ public final class LoadForwarder implements LoadCommitter {
         || (load.newKeyTime() != null && !context.getImage().supports(Feature.NEW_KEY_LOOKUP))) {
       return localCommitter.commitLoad(load);
     }
+    long startNanos = context.loop().nanoTime();
     Duration timeout =
         context.getRemainingTime(load.deadlineNanos()).plus(context.publishTimeout());
     return context
@@ -55,6 +57,8 @@ public final class LoadForwarder implements LoadCommitter {
         .peerHealth()
         .callPeer(owner.get(), FORWARD, ForwardedLoads.encodeLoad(load, context), timeout)
         .thenApply(ForwardedLoads::decodeResult)
+        .thenApply(
+            result -> result.withRemainder(LoadPhase.FORWARD, context.getElapsedNanos(startNanos)))
         .exceptionallyCompose(thrown -> recoverForward(load, YardmasterException.from(thrown)));
   }
 
@@ -93,6 +97,6 @@ public final class LoadForwarder implements LoadCommitter {
         .thenComposeAsync(
             _ -> committer.commitLoad(ForwardedLoads.decodeLoad(load, context)),
             context.getRowExecutor(load.getSerializedSize()))
-        .thenApply(ForwardedLoads::encodeResult);
+        .thenApply(result -> ForwardedLoads.encodeResult(result, context.getImage()));
   }
 }

@@ -5,16 +5,23 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
+import com.google.common.base.CaseFormat;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.TransactionState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +56,11 @@ public record StreamLoadReply(
           ErrorCode.TRANSACTION_ABORTED,
           ErrorCode.CONFLICT,
           ErrorCode.OUTCOME_UNKNOWN);
+
+  private static final ImmutableMap<LoadPhase, String> PHASE_FIELDS =
+      Maps.toMap(
+          EnumSet.allOf(LoadPhase.class),
+          phase -> CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, phase + "_TIME_US"));
 
   /** Either a result or a failure. */
   public sealed interface Outcome {}
@@ -90,7 +102,7 @@ public record StreamLoadReply(
         : this;
   }
 
-  /** Returns Doris's reply, with the added fields ErrorCode and Retryable after a failure. */
+  /** Returns Doris's reply, and adds the phases' times, or ErrorCode and Retryable. */
   public byte[] toJson(@Nullable String errorUrl) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(640);
     try (JsonGenerator json =
@@ -164,5 +176,12 @@ public record StreamLoadReply(
     json.writeNumberField("WriteDataTimeMs", timing.readMillis());
     json.writeNumberField("ReceiveDataTimeMs", timing.readMillis());
     json.writeNumberField("CommitAndPublishTimeMs", timing.commitMillis());
+    if (outcome instanceof Finished(LoadResult result)) {
+      for (Map.Entry<LoadPhase, String> field : PHASE_FIELDS.entrySet()) {
+        json.writeNumberField(
+            field.getValue(),
+            TimeUnit.NANOSECONDS.toMicros(result.times().getNanos(field.getKey())));
+      }
+    }
   }
 }

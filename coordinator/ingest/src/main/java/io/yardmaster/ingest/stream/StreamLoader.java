@@ -104,6 +104,7 @@ public record StreamLoader(
               .build();
       try (Load load = loader.loads.beginLoad(loadRequest)) {
         beginMillis = stopwatch.elapsed().toMillis();
+        load.setPrepareTime(stopwatch.elapsed());
         Optional<CompletableFuture<LoadResult>> earlierResult = load.endIfLabelTaken();
         if (earlierResult.isPresent()) {
           return earlierResult.get();

@@ -7,7 +7,6 @@ import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.Map;
 import java.util.Optional;
@@ -21,14 +20,15 @@ public final class CommitDecision {
   private final Map<String, LabelStatus> takenLabels;
   private final @Nullable CompletableFuture<LoadResult> sharedResult;
 
-  CommitDecision(TransactionContext context, Outcome outcome) {
+  /** {@code sharedResult} is null if the transaction was aborted. */
+  CommitDecision(
+      TransactionContext context,
+      Outcome outcome,
+      @Nullable CompletableFuture<LoadResult> sharedResult) {
     this.context = context;
     status = outcome.getTransaction();
     takenLabels = Maps.uniqueIndex(outcome.getTakenLabelsList(), LabelStatus::getLabel);
-    sharedResult =
-        status.getState() == TransactionState.ABORTED
-            ? null
-            : context.awaitResult(status.getTxnId(), status.getState(), /* duplicate= */ false);
+    this.sharedResult = sharedResult;
   }
 
   /** Returns the result of all loads, unless the transaction was aborted. */

@@ -10,10 +10,20 @@ import io.yardmaster.metadata.proto.TransactionState;
  *     components describe the earlier one
  * @param notice for a duplicate whose rows DDL has removed, how to load them again; otherwise empty
  */
-public record LoadResult(long txnId, TransactionState state, boolean duplicate, String notice) {
+public record LoadResult(
+    long txnId, TransactionState state, boolean duplicate, String notice, PhaseTimes times) {
 
   public LoadResult(long txnId, TransactionState state, boolean duplicate) {
-    this(txnId, state, duplicate, "");
+    this(txnId, state, duplicate, "", PhaseTimes.NONE);
+  }
+
+  public LoadResult withTimes(PhaseTimes newTimes) {
+    return new LoadResult(txnId, state, duplicate, notice, newTimes);
+  }
+
+  /** See {@link PhaseTimes#plusRemainder}. */
+  public LoadResult withRemainder(LoadPhase phase, long totalNanos) {
+    return withTimes(times.plusRemainder(phase, totalNanos));
   }
 
   /** Describes a duplicate in Doris's words, from which connectors take the txn_id. */

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.Collection;
@@ -55,6 +56,8 @@ public final class LoadTransaction {
   private boolean deletesRows;
   private int chunkCount;
   private boolean ended;
+  private long writeStartNanos;
+  private long commitStartNanos;
 
   private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
     this.context = context;
@@ -177,6 +180,7 @@ public final class LoadTransaction {
     }
     chunk.sumBounds().forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
     deletesRows |= chunk.deletesRows();
+    writeStartNanos = context.loop().nanoTime();
     CompletableFuture<Void> write = writer.writeChunk(chunk, last, deadlineNanos);
     context.cluster().changes().onWrite(chunk.splitByPartition(txnId, chunkCount++, schema));
     return write;
@@ -215,6 +219,7 @@ public final class LoadTransaction {
             .addAllReadVersions(options.readVersions())
             .build();
     ended = true;
+    commitStartNanos = context.loop().nanoTime();
     return context
         .cluster()
         .master()
@@ -253,11 +258,25 @@ public final class LoadTransaction {
               .formatted(txnId, YardmasterException.from(failure).getMessage()),
           failure);
     }
-    if (outcome.getTransaction().getState() == TransactionState.ABORTED) {
+    TransactionStatus status = outcome.getTransaction();
+    if (status.getState() == TransactionState.ABORTED) {
       writer.close();
-    } else {
-      context.guard().recordCommit(outcome.getTransaction().getPartitionsList());
+      return new CommitDecision(context, outcome, null);
     }
-    return new CommitDecision(context, outcome);
+    context.guard().recordCommit(status.getPartitionsList());
+    PhaseTimes times =
+        PhaseTimes.NONE
+            .plus(LoadPhase.WRITE, commitStartNanos - writeStartNanos)
+            .plus(LoadPhase.COMMIT, context.getElapsedNanos(commitStartNanos));
+    return new CommitDecision(
+        context,
+        outcome,
+        context
+            .awaitResult(txnId, status.getState(), /* duplicate= */ false)
+            .thenApply(
+                result ->
+                    result.withTimes(
+                        times.plusRemainder(
+                            LoadPhase.PUBLISH, context.getElapsedNanos(writeStartNanos)))));
   }
 }

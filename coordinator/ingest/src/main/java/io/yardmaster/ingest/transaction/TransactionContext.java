@@ -64,6 +64,10 @@ public record TransactionContext(
     return loop.nanoTime() + Comparators.min(loadTimeout, commitTimeout).toNanos();
   }
 
+  public long getElapsedNanos(long startNanos) {
+    return loop.nanoTime() - startNanos;
+  }
+
   public Duration getRemainingTime(long deadlineNanos) {
     return Duration.ofNanos(Math.max(0, deadlineNanos - loop.nanoTime()));
   }

@@ -32,6 +32,7 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.journal.snapshot" ->
           "Disk space of the journal's snapshots, with the labels";
       case "yardmaster.load.duration" -> "Time from the start of a load to its outcome, by status";
+      case "yardmaster.load.phase" -> "Time that successful loads spent in each phase";
       case "yardmaster.load.group.size" -> "Loads in each transaction of small loads";
       case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";
       case "yardmaster.master.publish" -> "Time from a transaction's commit to its visibility";
