@@ -255,6 +255,7 @@ clusterStatement
                                                                                  #changeCoordinators
   | 'ALTER' 'SYSTEM' 'TRANSFER' 'MASTER' ('TO' STRING_LITERAL)?                  #transferMaster
   | 'ALTER' 'SYSTEM' 'SET' 'FEATURE' 'LEVEL' INTEGER_LITERAL                     #setFeatureLevel
+  | 'ALTER' 'SYSTEM' 'FINALIZE' 'CUTOVER'                                        #finalizeCutOver
   | 'ADMIN' 'REPAIR' 'TABLE' qualifiedName                                       #repairTable
   | 'ADMIN' 'DISCARD' 'LOST' 'ROWS' 'OF' 'TRANSACTION' INTEGER_LITERAL           #discardLostRows
   ;

@@ -34,6 +34,14 @@ public enum Feature {
   /** An operator can let a committed transaction become visible without its lost rowsets. */
   DISCARD_LOST_ROWS(2),
 
+  /**
+   * The command {@code FinalizeCutOver}, and the import of a manifest that was written after it.
+   */
+  FINAL_CUT_OVER(2),
+
+  /** Partitions with a version counter for each tablet, and writes that list their buckets. */
+  TABLET_COUNTERS(2),
+
   /** The command {@code PurgeRecycleBin}. */
   PURGE_RECYCLE_BIN(2),
 

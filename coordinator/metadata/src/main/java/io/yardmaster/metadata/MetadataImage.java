@@ -12,9 +12,11 @@ import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -77,6 +79,19 @@ public record MetadataImage(
     }
   }
 
+  /**
+   * Returns whether the cluster may store what a previous coordinator could not take back: it was
+   * not adopted, or an operator has run {@code ALTER SYSTEM FINALIZE CUTOVER}.
+   */
+  public boolean isCutOverFinal() {
+    return cluster.getManifestDigest().isEmpty() || cluster.getCutOverFinal();
+  }
+
+  /** Returns whether a new partition may get a version counter for each tablet. */
+  public boolean allowsTabletCounters() {
+    return supports(Feature.TABLET_COUNTERS) && isCutOverFinal();
+  }
+
   /** Returns a bound above the id of every object in this image and below that of any later one. */
   public long nextId() {
     return cluster.getNextId();
@@ -90,6 +105,18 @@ public record MetadataImage(
           ErrorCode.PARTITION_NOT_FOUND, "Unknown partitionId=" + partitionId);
     }
     return partition;
+  }
+
+  /** Returns the partition that a node's {@code partition_id} belongs to, or null. */
+  public @Nullable Partition findPartitionByStorageId(long storagePartitionId) {
+    // The ids of tablets with their own counters directly follow their partition's.
+    Map.Entry<Long, Partition> entry = partitions.floorEntry(storagePartitionId);
+    if (entry == null) {
+      return null;
+    }
+    Partition partition = entry.getValue();
+    long maxOffset = partition.hasTabletCounters() ? partition.layout().getBucketCount() : 0;
+    return storagePartitionId - partition.id() <= maxOffset ? partition : null;
   }
 
   /** Returns the node, or throws {@code OBJECT_NOT_FOUND}. Every node of a layout exists. */
@@ -147,7 +174,7 @@ public record MetadataImage(
 
   /** Returns whether a layout has the replica that a node describes. */
   public boolean isPlaced(ReplicaInfo replica) {
-    Partition partition = partitions.get(replica.getPartitionId());
+    Partition partition = findPartitionByStorageId(replica.getPartitionId());
     if (partition == null) {
       return false;
     }

@@ -5,6 +5,7 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
@@ -42,12 +43,23 @@ record ImportReplay(MetadataDelta delta) {
     }
   }
 
-  /** Refuses the commands that allocate object ids, which could collide with imported ones. */
+  /** Refuses the commands whose ids could collide with an import, or whose effect it would undo. */
   void checkCommand(Command command) {
     require(
-        !isImporting() || !(command.hasCreateDatabase() || command.hasAddNodes()),
+        !isImporting()
+            || !(command.hasCreateDatabase()
+                || command.hasAddNodes()
+                || command.hasFinalizeCutOver()),
         ErrorCode.CONFLICT,
         "An adoption is unfinished; complete it with `yardmaster adopt run`");
+  }
+
+  /** Has no effect on a cluster that was not adopted, nor on a later adoption. */
+  void finalizeCutOver() {
+    delta.toImage().requireFeature(Feature.FINAL_CUT_OVER, "ALTER SYSTEM FINALIZE CUTOVER");
+    if (!delta.toImage().isCutOverFinal()) {
+      delta.cluster = delta.cluster.toBuilder().setCutOverFinal(true).build();
+    }
   }
 
   private boolean isImporting() {
@@ -78,6 +90,9 @@ record ImportReplay(MetadataDelta delta) {
     ByteString imageFile =
         ByteString.copyFrom(finish.getChunkHashesList().stream().map(this::getChunk).toList());
     MetadataImage image = ImageDecoder.parseImage(delta.toImage(), imageFile);
+    if (image.cluster().getCutOverFinal()) {
+      delta.toImage().requireFeature(Feature.FINAL_CUT_OVER, "A manifest of format_version=2");
+    }
     // The epoch stays below the fence until the master has begun its term again.
     delta.cluster =
         image.cluster().toBuilder()

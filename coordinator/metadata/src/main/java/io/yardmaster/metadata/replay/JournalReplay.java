@@ -196,6 +196,7 @@ public final class JournalReplay {
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
+      case FINALIZE_CUT_OVER -> new ImportReplay(delta).finalizeCutOver();
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
       case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");

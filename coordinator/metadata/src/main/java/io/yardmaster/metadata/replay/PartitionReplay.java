@@ -14,6 +14,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionSizes;
@@ -22,6 +23,7 @@ import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.ReplicasCreated;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -81,7 +83,7 @@ record PartitionReplay(MetadataDelta delta) {
       }
       tablets.add(new Tablet(tabletId++, replicas));
     }
-    linkPartition(
+    Partition partition =
         new Partition(
             partitionId,
             tableId,
@@ -90,8 +92,14 @@ record PartitionReplay(MetadataDelta delta) {
             /* created= */ false,
             Partition.INITIAL_VERSION,
             Partition.INITIAL_VERSION,
-            PartitionStatistics.EMPTY),
-        definition.getName());
+            PartitionStatistics.EMPTY);
+    if (placement.getTabletCounters() && delta.toImage().allowsTabletCounters()) {
+      VersionCounters counters =
+          VersionCounters.createPerTablet(
+              Collections.nCopies(tablets.size(), Partition.INITIAL_VERSION));
+      partition = partition.withCounters(counters, counters);
+    }
+    linkPartition(partition, definition.getName());
   }
 
   Partition getPartition(long tableId, String name) {

@@ -6,6 +6,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
@@ -24,12 +25,14 @@ final class ReplicaReplay {
   private final ReplicaChange change;
   private final Partition partition;
   private final Tablet tablet;
+  private final long visibleVersion;
 
   ReplicaReplay(MetadataDelta delta, ReplicaChange change) {
     this.delta = delta;
     this.change = change;
     partition = delta.getPartition(change.getPartitionId());
     tablet = partition.layout().getTablet(change.getBucket());
+    visibleVersion = partition.getVisibleTabletVersion(change.getBucket());
   }
 
   /** Has no effect if the replica has been removed, or is listed already. */
@@ -79,11 +82,11 @@ final class ReplicaReplay {
   private Tablet promoteReplica(Replica replica) {
     require(
         replica.state() == ReplicaState.CATCHING_UP
-            && getObservedVersion(replica.id(), replica.nodeId()) >= partition.visibleVersion(),
+            && getObservedVersion(replica.id(), replica.nodeId()) >= visibleVersion,
         ErrorCode.CONFLICT,
         "replicaId=%d has not caught up with visibleVersion=%d",
         replica.id(),
-        partition.visibleVersion());
+        visibleVersion);
     Tablet promoted = tablet.withReplica(replica.withState(ReplicaState.VOTING));
     return change.getReplacedReplicaId() == 0
         ? promoted
@@ -119,11 +122,14 @@ final class ReplicaReplay {
     long version = getObservedVersion(layout.getReplicaId(slot), layout.getNodeId(slot));
     for (UnfinishedTransaction transaction : delta.transactions.values()) {
       for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
+        if (write.getPartitionId() != partition.id()
+            || !PartitionWrites.includesBucket(write, change.getBucket())) {
+          continue;
+        }
         boolean isPublished =
             transaction.getStatus().getState() == TransactionState.COMMITTED
-                && version >= write.getVersion();
-        if (write.getPartitionId() == partition.id()
-            && !isPublished
+                && version >= PartitionWrites.getTabletVersion(write, change.getBucket());
+        if (!isPublished
             && !wasObservedStaged(layout.getReplicaId(slot), transaction.getStatus().getTxnId())
             && !new StagedAcknowledgments(transaction.getStaged(), delta.nodes)
                 .isStaged(layout, slot)) {
@@ -131,7 +137,7 @@ final class ReplicaReplay {
         }
       }
     }
-    return version >= partition.visibleVersion();
+    return version >= visibleVersion;
   }
 
   /** A restart voids a node's acknowledgment of a write (S3), so its next process must be asked. */

@@ -139,7 +139,7 @@ record TransactionReplay(MetadataDelta delta) {
         if (delta.toImage().supports(Feature.PARTITION_STATISTICS)) {
           load = load.withUpdateTime(delta.timeMillis);
         }
-        Partition visible = partition.withNextVersionVisible(load);
+        Partition visible = partition.withNextVersionVisible(write, load);
         delta.putPartition(visible);
         delta.versionChanges.add(
             new VersionChange(
@@ -230,8 +230,16 @@ record TransactionReplay(MetadataDelta delta) {
             "partitionId=%d was dropped or truncated",
             write.getPartitionId());
       }
+      if (!partition.acceptsBuckets(write) || write.getTabletVersionsCount() > 0) {
+        return refuse(
+            AbortCause.REQUESTED,
+            "buckets=%s and tabletVersions=%s are invalid for partitionId=%d",
+            write.getBucketsList(),
+            write.getTabletVersionsList(),
+            partition.id());
+      }
       TabletLayout layout = partition.layout();
-      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      for (int bucket : partition.listWrittenBuckets(write)) {
         if (!partition.created()
             || !layout.hasMajority(bucket, slot -> acknowledgments.isStaged(layout, slot))) {
           return refuse(
@@ -268,15 +276,25 @@ record TransactionReplay(MetadataDelta delta) {
       Partition partition = delta.partitions.get(write.getPartitionId());
       // A partition can be purged between the two phases.
       if (partition != null) {
-        Partition committed = partition.withNextVersionCommitted();
+        Partition committed = partition.withNextVersionCommitted(write);
         delta.putPartition(committed);
-        builder.addPartitions(write.toBuilder().setVersion(committed.committedVersion()));
+        builder.addPartitions(assignVersions(write, committed));
       }
     }
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
     delta.writeHistory(history -> history.putDecision(status));
     return status;
+  }
+
+  private static PartitionWrite assignVersions(PartitionWrite write, Partition committed) {
+    PartitionWrite.Builder assigned = write.toBuilder().setVersion(committed.committedVersion());
+    if (committed.hasTabletCounters()) {
+      for (int bucket : committed.listWrittenBuckets(write)) {
+        assigned.addTabletVersions(committed.getCommittedTabletVersion(bucket));
+      }
+    }
+    return assigned.build();
   }
 
   private TransactionStatus markAborted(TransactionStatus previous, Refusal refusal) {

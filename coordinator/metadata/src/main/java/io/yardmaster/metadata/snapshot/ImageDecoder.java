@@ -15,6 +15,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.WriteSummary;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
@@ -148,6 +149,11 @@ public final class ImageDecoder {
                   .toList()));
       firstSlot = endSlot;
     }
+    List<Long> visibleVersions = entry.getVisibleTabletVersionsList();
+    List<Long> committedVersions =
+        entry.getCommittedTabletVersionsCount() == 0
+            ? visibleVersions
+            : entry.getCommittedTabletVersionsList();
     return new Partition(
         entry.getId(),
         table.getId(),
@@ -157,11 +163,19 @@ public final class ImageDecoder {
         entry.getCreated(),
         entry.getCommittedVersion(),
         entry.getVisibleVersion(),
+        decodeCounters(entry.getCommittedVersion(), committedVersions),
+        decodeCounters(entry.getVisibleVersion(), visibleVersions),
         new PartitionStatistics(
             entry.getRowCount(),
             entry.getMergedRowCount(),
             entry.getSizeBytes(),
             entry.getUpdateTimeMillis()),
         new WriteSummary(entry.getSumBound(), entry.getLastDeletionIndex()));
+  }
+
+  private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {
+    return tabletVersions.isEmpty()
+        ? VersionCounters.createShared(logicalVersion)
+        : VersionCounters.createPerTablet(tabletVersions);
   }
 }

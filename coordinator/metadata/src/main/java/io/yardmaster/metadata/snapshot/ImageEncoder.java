@@ -143,6 +143,12 @@ public final class ImageEncoder {
             .setUpdateTimeMillis(partition.statistics().updateTimeMillis())
             .setLayoutIndex(partition.layout().getJournalIndex())
             .setRecycled(catalog.recycleBin().containsKey(partition.id()));
+    if (partition.hasTabletCounters()) {
+      entry.addAllVisibleTabletVersions(partition.visibleCounters().toList());
+      if (!partition.committedCounters().equals(partition.visibleCounters())) {
+        entry.addAllCommittedTabletVersions(partition.committedCounters().toList());
+      }
+    }
     for (Tablet tablet : partition.layout().getTablets()) {
       entry.addTabletIds(tablet.id()).addReplicaCounts(tablet.replicas().size());
       for (Replica replica : tablet.replicas()) {

@@ -28,7 +28,7 @@ public record TabletScan(PartitionScan partitionScan, int bucket) {
   }
 
   long getVersion() {
-    return partitionScan.partition().visibleVersion();
+    return partitionScan.partition().getVisibleTabletVersion(bucket);
   }
 
   long getReplicaId(long nodeId) {

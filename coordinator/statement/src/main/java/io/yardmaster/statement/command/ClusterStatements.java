@@ -21,6 +21,7 @@ import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DecommissionNodesContext;
 import io.yardmaster.sql.grammar.SqlParser.DiscardLostRowsContext;
 import io.yardmaster.sql.grammar.SqlParser.DropNodesContext;
+import io.yardmaster.sql.grammar.SqlParser.FinalizeCutOverContext;
 import io.yardmaster.sql.grammar.SqlParser.RepairTableContext;
 import io.yardmaster.sql.grammar.SqlParser.SetFeatureLevelContext;
 import io.yardmaster.sql.grammar.SqlParser.StringListContext;
@@ -63,6 +64,11 @@ public final class ClusterStatements {
                       Command.DecommissionNodes.newBuilder()
                           .addAllAddresses(resolveNodes(decommission.stringList()))
                           .setCancel(decommission.cancel != null)));
+      case FinalizeCutOverContext _ -> {
+        context.getImage().requireFeature(Feature.FINAL_CUT_OVER, "ALTER SYSTEM FINALIZE CUTOVER");
+        context.executeCommand(
+            Command.newBuilder().setFinalizeCutOver(Command.FinalizeCutOver.getDefaultInstance()));
+      }
       case SetFeatureLevelContext set ->
           setFeatureLevel(Ints.saturatedCast(Clauses.decodeLong(set.stop)));
       default ->

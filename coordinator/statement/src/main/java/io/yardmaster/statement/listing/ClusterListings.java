@@ -188,7 +188,7 @@ public final class ClusterListings {
         .addInteger("BackendId", report -> report.placement().replica().nodeId())
         .addText("PartitionName", report -> report.placement().partition().definition().getName())
         .addInteger("Version", report -> report.findNumber(ReplicaInfo::getContiguousVersion))
-        .addInteger("VisibleVersion", report -> report.placement().partition().visibleVersion())
+        .addInteger("VisibleVersion", report -> report.placement().visibleVersion())
         .addInteger("VersionCount", report -> report.findNumber(ReplicaInfo::getRowsetCount))
         .addInteger("RowCount", report -> report.findNumber(ReplicaInfo::getRowCount))
         .addInteger("LocalDataSize", report -> report.findNumber(ReplicaInfo::getSizeBytes))

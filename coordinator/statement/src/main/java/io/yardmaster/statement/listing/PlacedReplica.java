@@ -2,25 +2,33 @@ package io.yardmaster.statement.listing;
 
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
-import io.yardmaster.metadata.Tablet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A replica with its partition and tablet. */
-public record PlacedReplica(Partition partition, long tabletId, Replica replica) {
+public record PlacedReplica(Partition partition, int bucket, Replica replica) {
   /** Returns the replicas in partition and bucket order. */
   public static List<PlacedReplica> listReplicas(List<Partition> partitions) {
     List<PlacedReplica> replicas = new ArrayList<>();
     for (Partition partition : partitions) {
-      for (Tablet tablet : partition.layout().getTablets()) {
-        tablet
-            .replicas()
-            .forEach(replica -> replicas.add(new PlacedReplica(partition, tablet.id(), replica)));
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        for (Replica replica : partition.layout().getTablet(bucket).replicas()) {
+          replicas.add(new PlacedReplica(partition, bucket, replica));
+        }
       }
     }
     return replicas;
+  }
+
+  public long tabletId() {
+    return partition.layout().getTabletId(bucket);
+  }
+
+  /** Returns the version at which queries scan the replica. */
+  public long visibleVersion() {
+    return partition.getVisibleTabletVersion(bucket);
   }
 
   public static Map<Long, List<PlacedReplica>> groupByNode(List<PlacedReplica> replicas) {

@@ -171,7 +171,7 @@ final class ConsistencyCheck {
             scanned
                 .addTabletIds(placement.tabletId())
                 .addReplicaIds(placement.replica().id())
-                .addVersions(placement.partition().visibleVersion()));
+                .addVersions(placement.visibleVersion()));
     // A DOUBLE sum may round differently after compaction (P4).
     List<Column> columns =
         table.definition().getColumnsList().stream()
