@@ -17,6 +17,9 @@ public enum Feature {
   /** Deletions conflict with the partial updates that need their keys to exist. */
   KEY_DELETION_CONFLICTS(2),
 
+  /** Pre-commits with their rows in the journal, and the forwards and commits of those rows. */
+  JOURNALED_PRECOMMITS(2),
+
   /** CLEAN LABEL, and the record of which tables were replaced or truncated. */
   LABEL_LIFECYCLE(2),
 

@@ -15,10 +15,13 @@ import io.yardmaster.protocol.ReplicaInfo;
  * @param version 0 while the transaction is pre-committed
  */
 public record UnfinishedWrite(TransactionStatus transaction, long version) {
-  /** Returns the writes of all unfinished transactions of {@code image}, by partition id. */
+  /** Returns the rowsets of all unfinished transactions of {@code image}, by partition id. */
   public static ListMultimap<Long, UnfinishedWrite> indexByPartition(MetadataImage image) {
     ListMultimap<Long, UnfinishedWrite> writes = ArrayListMultimap.create();
     for (UnfinishedTransaction transaction : image.unfinishedTransactions().values()) {
+      if (JournaledPrecommits.isJournaled(transaction)) {
+        continue;
+      }
       for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
         writes.put(
             write.getPartitionId(),

@@ -48,7 +48,7 @@ public final class CommitDecision {
   /** Returns whether the rows of an aborted transaction can succeed under a new txn_id. */
   public boolean isRetryable() {
     return switch (status.getAbortCause()) {
-      case LABEL_TAKEN, NO_REPLICA_MAJORITY, ID_BLOCK_CLOSED -> true;
+      case LABEL_TAKEN, NO_REPLICA_MAJORITY, ID_BLOCK_CLOSED, JOURNALED_ROWS_LIMIT -> true;
       case NOT_ABORTED, REQUESTED, TARGET_DROPPED, READ_CONFLICT, UNRECOGNIZED -> false;
     };
   }

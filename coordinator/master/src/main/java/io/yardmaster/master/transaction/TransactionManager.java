@@ -137,12 +137,13 @@ public final class TransactionManager {
 
   /** Calls back with {@code VISIBLE} as soon as that holds, or else at the timeout. */
   public void awaitVisible(long txnId, Duration timeout, Consumer<TransactionState> callback) {
-    TransactionState state = term.getHistory().getTransaction(txnId).getState();
+    TransactionStatus status = term.getHistory().getTransaction(txnId);
+    TransactionState state = status.getState();
     if (state == TransactionState.VISIBLE) {
       callback.accept(state);
     } else {
       publisher.awaitVisible(
-          txnId,
+          status.getSharedTxnId() == 0 ? txnId : status.getSharedTxnId(),
           timeout,
           isVisible -> callback.accept(isVisible ? TransactionState.VISIBLE : state));
     }

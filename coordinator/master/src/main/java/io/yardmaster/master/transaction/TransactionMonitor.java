@@ -8,6 +8,7 @@ import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.TransactionObservation.TabletCopies;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
@@ -119,6 +120,7 @@ public final class TransactionMonitor {
         () ->
             checkTransactions(
                 term.getImage().unfinishedTransactions().values().stream()
+                    .filter(transaction -> !JournaledPrecommits.isJournaled(transaction))
                     .map(UnfinishedTransaction::getStatus)
                     .filter(status -> status.getJournalIndex() <= journalIndex)
                     .toList()));

@@ -56,6 +56,7 @@ public record History(VersionedStore store, MetadataImage image) {
         .map(
             status ->
                 status.getState() == TransactionState.COMMITTED
+                        && !image.unfinishedTransactions().containsKey(status.getSharedTxnId())
                     ? status.toBuilder().setState(TransactionState.VISIBLE).build()
                     : status)
         .orElseGet(() -> TransactionStatus.newBuilder().setTxnId(txnId).build());
@@ -283,9 +284,14 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   private boolean includesLabel(LabelRelease release, LabelStatus label) {
-    return !keepsTable(release, label.getTableId())
-        && Collections.binarySearch(release.getUnfinishedTxnIdsList(), label.getTxnId()) < 0
-        && getTransaction(label.getTxnId()).getJournalIndex() < release.getJournalIndex();
+    if (keepsTable(release, label.getTableId())) {
+      return false;
+    }
+    TransactionStatus transaction = getTransaction(label.getTxnId());
+    List<Long> unfinishedIds = release.getUnfinishedTxnIdsList();
+    return Collections.binarySearch(unfinishedIds, label.getTxnId()) < 0
+        && Collections.binarySearch(unfinishedIds, transaction.getSharedTxnId()) < 0
+        && transaction.getJournalIndex() < release.getJournalIndex();
   }
 
   private boolean isAdopted(long replicaId) {

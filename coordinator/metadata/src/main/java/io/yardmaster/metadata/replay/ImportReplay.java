@@ -11,6 +11,7 @@ import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.snapshot.ImageDecoder;
 import java.util.HexFormat;
@@ -106,15 +107,25 @@ record ImportReplay(MetadataDelta delta) {
     delta.catalog = image.catalog();
     delta.accounts = image.accounts();
     delta.partitions = image.partitions();
-    delta.transactions = image.unfinishedTransactions();
+    image.unfinishedTransactions().values().forEach(this::importTransaction);
     // The open blocks lie among the txn_ids of the previous coordinator.
     delta.idBlocks = MetadataImage.EMPTY.idBlocks();
-    delta.writeHistory(
-        history ->
-            image.unfinishedTransactions().values().stream()
-                .map(UnfinishedTransaction::getStatus)
-                .filter(status -> status.getState() == TransactionState.COMMITTED)
-                .forEach(history::putDecision));
+  }
+
+  private void importTransaction(UnfinishedTransaction transaction) {
+    delta.putTransaction(transaction);
+    TransactionStatus status = transaction.getStatus();
+    if (status.getState() == TransactionState.COMMITTED) {
+      delta.writeHistory(history -> history.putDecision(status));
+    }
+    for (long txnId : transaction.getPrecommitTxnIdsList()) {
+      TransactionStatus precommit =
+          delta.history.getTransaction(txnId).toBuilder()
+              .setState(TransactionState.COMMITTED)
+              .setSharedTxnId(status.getTxnId())
+              .build();
+      delta.writeHistory(history -> history.putDecision(precommit));
+    }
   }
 
   private ByteString getChunk(ByteString hash) {

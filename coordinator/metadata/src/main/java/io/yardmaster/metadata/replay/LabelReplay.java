@@ -63,7 +63,8 @@ record LabelReplay(MetadataDelta delta) {
 
   private void releaseLabel(Database database, LabelStatus label, LabelRelease release) {
     require(
-        !delta.transactions.containsKey(label.getTxnId()),
+        label.getState() != TransactionState.PRECOMMITTED
+            && label.getState() != TransactionState.COMMITTED,
         ErrorCode.INVALID_TRANSACTION_STATE,
         "Cannot release label=%s: txnId=%d has state=%s, expected VISIBLE or ABORTED",
         label.getLabel(),

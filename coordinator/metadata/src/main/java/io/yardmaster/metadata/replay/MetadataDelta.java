@@ -5,6 +5,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.History;
@@ -88,6 +89,28 @@ final class MetadataDelta {
 
   void putPartition(Partition partition) {
     partitions = partitions.plus(partition.id(), partition);
+  }
+
+  void putTransaction(UnfinishedTransaction transaction) {
+    long txnId = transaction.getStatus().getTxnId();
+    removeTransaction(txnId);
+    transactions = transactions.plus(txnId, transaction);
+    addJournaledBytes(JournaledPrecommits.computeRetainedBytes(transaction.getRows()));
+  }
+
+  void removeTransaction(long txnId) {
+    UnfinishedTransaction transaction = transactions.get(txnId);
+    if (transaction != null) {
+      transactions = transactions.minus(txnId);
+      addJournaledBytes(-JournaledPrecommits.computeRetainedBytes(transaction.getRows()));
+    }
+  }
+
+  private void addJournaledBytes(long byteCount) {
+    if (byteCount != 0) {
+      long totalBytes = cluster.getJournaledPrecommitBytes() + byteCount;
+      cluster = cluster.toBuilder().setJournaledPrecommitBytes(totalBytes).build();
+    }
   }
 
   void putNode(StorageNode node) {

@@ -5,6 +5,7 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Replica;
@@ -123,6 +124,7 @@ final class ReplicaReplay {
     for (UnfinishedTransaction transaction : delta.transactions.values()) {
       for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
         if (write.getPartitionId() != partition.id()
+            || JournaledPrecommits.isJournaled(transaction)
             || !PartitionWrites.includesBucket(write, change.getBucket())) {
           continue;
         }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.StagedAcknowledgments;
@@ -35,6 +36,7 @@ record TransactionReplay(MetadataDelta delta) {
   private record Refusal(AbortCause cause, String reason) {}
 
   Outcome commit(Commit commit) {
+    new JournaledPrecommitReplay(delta).checkFeatureLevel(commit);
     TransactionStatus previous = delta.history.getTransaction(commit.getTxnId());
     if (previous.getState() != TransactionState.UNKNOWN) {
       // A retry after a lost reply needs the labels too.
@@ -58,6 +60,12 @@ record TransactionReplay(MetadataDelta delta) {
     if (refusal.isPresent()) {
       return toOutcome(markAborted(status, refusal.get()), takenLabels);
     }
+    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
+      // The pre-commits keep their labels, and have counted their sums.
+      TransactionStatus shared = markCommitted(status, commit.getStaged());
+      new JournaledPrecommitReplay(delta).commitPrecommits(commit);
+      return toOutcome(shared, List.of());
+    }
     new SumBoundReplay(delta).addBounds(commit);
     TransactionStatus accepted =
         commit.getPrecommitTimeoutMillis() > 0
@@ -71,6 +79,7 @@ record TransactionReplay(MetadataDelta delta) {
   Outcome commitPrecommitted(CommitPrecommitted record) {
     TransactionStatus status = delta.history.getTransaction(record.getTxnId());
     if (status.getState() == TransactionState.PRECOMMITTED) {
+      new JournaledPrecommitReplay(delta).requireNoUnwrittenRows(record.getTxnId());
       status =
           markCommitted(
               status, requireNonNull(delta.transactions.get(record.getTxnId())).getStaged());
@@ -151,10 +160,13 @@ record TransactionReplay(MetadataDelta delta) {
         new KeyDeletionReplay(delta).markVisible(write);
       }
     }
-    delta.transactions = delta.transactions.minus(txnId);
+    delta.removeTransaction(txnId);
   }
 
   private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
+    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
+      return new JournaledPrecommitReplay(delta).findDecidedLabels(commit);
+    }
     return commit.getLabelsList().stream()
         .flatMap(label -> delta.history.findLabel(databaseId, label.getLabel()).stream())
         .filter(label -> label.getState() != TransactionState.ABORTED)
@@ -176,10 +188,26 @@ record TransactionReplay(MetadataDelta delta) {
     if (delta.catalog.findTable(commit.getTableId()).isEmpty()) {
       return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
     }
+    if (JournaledPrecommitReplay.isSecondPhase(commit)) {
+      // Conflicts were decided at the pre-commits, which have held other writes off since.
+      return findUnwritablePartition(commit).or(() -> findRowCountMismatch(commit));
+    }
+    if (!JournaledPrecommits.hasCapacity(delta.cluster, commit.getRows())) {
+      return refuse(
+          AbortCause.JOURNALED_ROWS_LIMIT,
+          "pre-committed rows would exceed maxTotalBytes=%d",
+          JournaledPrecommits.MAX_TOTAL_BYTES);
+    }
     return findReadConflict(commit)
         .or(() -> findUnwritablePartition(commit))
         .or(() -> findUncheckedSum(commit))
         .or(() -> findDeletionConflict(commit));
+  }
+
+  private Optional<Refusal> findRowCountMismatch(Commit commit) {
+    return new JournaledPrecommitReplay(delta).hasMatchingRowCounts(commit)
+        ? Optional.empty()
+        : refuse(AbortCause.REQUESTED, "its row counts differ from those of its pre-commits");
   }
 
   private Optional<Refusal> findDeletionConflict(Commit commit) {
@@ -238,6 +266,9 @@ record TransactionReplay(MetadataDelta delta) {
             write.getTabletVersionsList(),
             partition.id());
       }
+      if (!commit.getRows().isEmpty() && commit.getPrecommitTimeoutMillis() > 0) {
+        continue; // The second phase stages the rows.
+      }
       TabletLayout layout = partition.layout();
       for (int bucket : partition.listWrittenBuckets(write)) {
         if (!partition.created()
@@ -265,6 +296,7 @@ record TransactionReplay(MetadataDelta delta) {
         UnfinishedTransaction.newBuilder()
             .setStatus(status)
             .setStaged(commit.getStaged())
+            .setRows(commit.getRows())
             .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis()));
     return status;
   }
@@ -303,7 +335,7 @@ record TransactionReplay(MetadataDelta delta) {
             .setAbortCause(refusal.cause())
             .setAbortReason(refusal.reason())
             .build();
-    delta.transactions = delta.transactions.minus(status.getTxnId());
+    delta.removeTransaction(status.getTxnId());
     delta.writeHistory(history -> history.putDecision(status));
     return status;
   }
@@ -316,8 +348,7 @@ record TransactionReplay(MetadataDelta delta) {
   }
 
   private void putUnfinished(UnfinishedTransaction.Builder transaction) {
-    delta.transactions =
-        delta.transactions.plus(transaction.getStatus().getTxnId(), transaction.build());
+    delta.putTransaction(transaction.build());
   }
 
   private static <T> boolean hasDuplicates(List<T> items, Function<T, Object> getKey) {
