@@ -8,8 +8,11 @@ public enum MemoryShare {
   QUERIES,
   /** The part of {@link #QUERIES} that stays reserved for as long as clients take to read. */
   UNREAD_RESULTS,
-  /** Cached results, and the rows that advance them to later versions. */
+  /** Cached results. */
   RESULT_CACHE,
+
+  /** The changed rows that advance cached results to later versions. */
+  DELTAS,
   /** The packets and tokens of long statements. */
   STATEMENT_TEXT,
   /** Syntax trees, and plans under construction. */

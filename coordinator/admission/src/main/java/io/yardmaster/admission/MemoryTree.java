@@ -75,6 +75,7 @@ final class MemoryTree {
     // A cache stays full, so it would never return what it borrowed.
     long cacheBytes =
         Math.min(settings.get(RESULT_CACHE_BYTES), heapBytes * RESULT_CACHE_PERCENT / 100);
+    long deltaBytes = cacheBytes / 6;
     return List.of(
         new Branch(
             MemoryShare.LOADS,
@@ -83,7 +84,11 @@ final class MemoryTree {
             10),
         new Branch(MemoryShare.QUERIES, "totalQueryMemoryBytes", queryBytes, 5),
         new Branch(
-            MemoryShare.RESULT_CACHE, RESULT_CACHE_BYTES.name(), cacheBytes, RESULT_CACHE_PERCENT),
+            MemoryShare.RESULT_CACHE,
+            RESULT_CACHE_BYTES.name(),
+            cacheBytes - deltaBytes,
+            RESULT_CACHE_PERCENT),
+        new Branch(MemoryShare.DELTAS, DERIVED_LIMIT, deltaBytes, RESULT_CACHE_PERCENT),
         new Branch(MemoryShare.STATEMENT_TEXT, DERIVED_LIMIT, heapBytes / 8, 2),
         new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 4, 2),
         new Branch(MemoryShare.PREPARED_STATEMENTS, DERIVED_LIMIT, heapBytes / 16, 1));

@@ -60,6 +60,9 @@ public enum Feature {
   /** The record {@code PartitionSizes}, and each partition's update time. */
   PARTITION_STATISTICS(2),
 
+  /** The calls with which coordinators subscribe to, push and fetch changed rows. */
+  DELTA_EXCHANGE(2),
+
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2);
 

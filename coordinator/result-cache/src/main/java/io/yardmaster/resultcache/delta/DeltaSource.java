@@ -1,6 +1,8 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.TypeKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,6 +14,12 @@ public interface DeltaSource {
   interface Subscription extends AutoCloseable {
     @Override
     void close();
+  }
+
+  /** Returns false for a stored DOUBLE sum, which compaction rounds anew without a version (P4). */
+  static boolean hasExactDeltas(Column column) {
+    return column.getAggregation() != Aggregation.SUM
+        || column.getType().getKind() != TypeKind.DOUBLE;
   }
 
   /**

@@ -22,6 +22,13 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.admission.delay" ->
           "Time that requests have spent in the queue, by resource";
       case "yardmaster.admission.rejections" -> "Rejections for overload, by resource and reason";
+      case "yardmaster.deltas.pushed.bytes" ->
+          "Written rows sent to the coordinators that cache results";
+      case "yardmaster.deltas.fetches" -> "Calls for the changed rows that a peer has";
+      case "yardmaster.deltas.read.keys" -> "Changed keys whose rows were read from the nodes";
+      case "yardmaster.deltas.read.duration" -> "Time of a read of changed rows from the nodes";
+      case "yardmaster.deltas.gaps" ->
+          "Times that a cached result lacked the changed rows of a version";
       case "yardmaster.journal.append" ->
           "Time from proposing a journal entry to applying it, on the master";
       case "yardmaster.journal.read.index" -> "Time of a read barrier's round to the leader";

@@ -1,0 +1,96 @@
+package io.yardmaster.resultcache.delta;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
+import io.yardmaster.resultcache.proto.PushRequest;
+import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends written chunks to the peers that need them: once, and only while memory is free (S13). */
+final class ChunkPusher {
+  private static final RpcMethod<PushRequest, DeltaAcknowledgment> PUSH =
+      new RpcMethod<>(
+          "deltas.push", PushRequest.parser(), DeltaAcknowledgment.parser(), PeerLane.BULK);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final DeltaContext context;
+  private final Subscriptions subscriptions;
+  private final Counter pushedBytes;
+
+  ChunkPusher(DeltaContext context, Subscriptions subscriptions, PartitionLogs logs) {
+    this.context = context;
+    this.subscriptions = subscriptions;
+    pushedBytes = context.cluster().meterRegistry().counter("yardmaster.deltas.pushed.bytes");
+    context.cluster().peerServer().register(PUSH, request -> receiveChunk(request, logs));
+  }
+
+  /** Call it on the event loop. */
+  void pushChunk(WrittenChunk chunk) {
+    if (!subscriptions.hasSubscriber(chunk.partitionId())) {
+      return;
+    }
+    Set<String> addresses = new TreeSet<>(subscriptions.listSubscribedPeers(chunk.partitionId()));
+    context.findRemoteOwner(chunk.partitionId()).ifPresent(addresses::add);
+    if (!addresses.isEmpty()) {
+      context.runWithMemory(
+          ReceivedWrite.getRetainedBytes(chunk), () -> sendRequest(encodeChunk(chunk), addresses));
+    }
+  }
+
+  private CompletableFuture<Void> sendRequest(PushRequest request, Set<String> addresses) {
+    if (request.getSerializedSize() > DeltaContext.MAX_MESSAGE_BYTES) {
+      return CompletableFuture.allOf();
+    }
+    pushedBytes.increment((double) request.getSerializedSize() * addresses.size());
+    return CompletableFuture.allOf(
+        addresses.stream()
+            .map(address -> context.cluster().peerClient().call(address, PUSH, request, TIMEOUT))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<DeltaAcknowledgment> receiveChunk(
+      PushRequest request, PartitionLogs logs) {
+    return CompletableFuture.supplyAsync(
+            () -> decodeChunk(request), context.getRowExecutor(request.getSerializedSize()))
+        .thenAcceptAsync(logs::addChunk, context.loop())
+        .thenApply(_ -> DeltaAcknowledgment.getDefaultInstance());
+  }
+
+  private static PushRequest encodeChunk(WrittenChunk chunk) {
+    PushRequest.Builder request =
+        PushRequest.newBuilder().setTxnId(chunk.txnId()).setPartitionId(chunk.partitionId());
+    switch (chunk) {
+      case WrittenChunk.Deletion deletion -> request.setDeletePredicate(deletion.predicate());
+      case WrittenChunk.Rows rows ->
+          request
+              .getRowsBuilder()
+              .setChunkIndex(rows.chunkIndex())
+              .addAllColumns(rows.columns())
+              .setPartial(rows.partial())
+              .setBatch(BatchCodec.encode(rows.batch()));
+    }
+    return request.build();
+  }
+
+  private static WrittenChunk decodeChunk(PushRequest request) {
+    if (request.hasDeletePredicate()) {
+      return new WrittenChunk.Deletion(
+          request.getTxnId(), request.getPartitionId(), request.getDeletePredicate());
+    }
+    PushRequest.Rows rows = request.getRows();
+    return new WrittenChunk.Rows(
+        request.getTxnId(),
+        request.getPartitionId(),
+        rows.getChunkIndex(),
+        rows.getColumnsList(),
+        rows.getPartial(),
+        BatchCodec.decode(rows.getBatch(), ColumnRows.getTypes(rows.getColumnsList())));
+  }
+}

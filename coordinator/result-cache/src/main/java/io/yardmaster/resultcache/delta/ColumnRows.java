@@ -1,0 +1,80 @@
+package io.yardmaster.resultcache.delta;
+
+import com.google.common.collect.Iterables;
+import io.yardmaster.engine.type.Values;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.ColumnBatch;
+import io.yardmaster.protocol.DataType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Rows together with the definitions of their columns. Threads may share it. */
+record ColumnRows(List<Column> columns, Batch batch) {
+  /** The objects around the arrays of one column. */
+  private static final long COLUMN_OVERHEAD_BYTES = 160;
+
+  static List<DataType> getTypes(List<Column> columns) {
+    return columns.stream().map(Column::getType).toList();
+  }
+
+  /** Returns the index of the column with {@code columnId}, or -1. */
+  static int findColumn(List<Column> columns, int columnId) {
+    return Iterables.indexOf(columns, column -> column.getColumnId() == columnId);
+  }
+
+  /** Returns {@code first}, followed by the columns of {@code second} that it lacks. */
+  static List<Column> mergeColumns(List<Column> first, List<Column> second) {
+    Map<Integer, Column> columnsById = new LinkedHashMap<>();
+    Iterables.concat(first, second)
+        .forEach(column -> columnsById.putIfAbsent(column.getColumnId(), column));
+    return List.copyOf(columnsById.values());
+  }
+
+  static ColumnRows concatenate(List<Column> columns, List<Batch> batches) {
+    if (batches.size() == 1) {
+      return new ColumnRows(columns, batches.getFirst());
+    }
+    BatchBuilder builder =
+        new BatchBuilder(getTypes(columns), batches.stream().mapToInt(Batch::getRowCount).sum());
+    batches.forEach(builder::appendAll);
+    return new ColumnRows(columns, builder.build());
+  }
+
+  static ColumnRows createEmpty(List<Column> columns) {
+    return concatenate(columns, List.of());
+  }
+
+  static ColumnRows decode(List<Column> columns, List<ColumnBatch> batches) {
+    List<DataType> types = getTypes(columns);
+    return concatenate(
+        columns, batches.stream().map(batch -> BatchCodec.decode(batch, types)).toList());
+  }
+
+  boolean hasColumn(Column column) {
+    return findColumn(columns, column.getColumnId()) >= 0;
+  }
+
+  /** Returns the given columns. One that the rows lack has its default value (R5). */
+  Batch selectColumns(List<Column> selectedColumns) {
+    return Batch.of(
+        batch.getRowCount(), selectedColumns.stream().map(this::getVector).toArray(Vector[]::new));
+  }
+
+  long getRetainedBytes() {
+    return batch.getRetainedBytes() + COLUMN_OVERHEAD_BYTES * columns.size();
+  }
+
+  private Vector getVector(Column column) {
+    int index = findColumn(columns, column.getColumnId());
+    if (index >= 0) {
+      return batch.getColumn(index);
+    }
+    Object defaultValue = Values.fromLiteral(column.getDefaultValue(), column.getType());
+    return Vector.of(column.getType(), defaultValue).repeat(0, batch.getRowCount());
+  }
+}

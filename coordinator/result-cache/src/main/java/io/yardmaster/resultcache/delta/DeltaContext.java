@@ -1,0 +1,87 @@
+package io.yardmaster.resultcache.delta;
+
+import io.yardmaster.admission.Budget;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.TableOwnership;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of a {@link DeltaStore} share.
+ *
+ * @param workers encodes, decodes and folds rows, which would hold up {@code loop}
+ */
+record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Budget memory) {
+  /** Forwarded loads share the connection, and wait behind a message. */
+  static final long MAX_MESSAGE_BYTES = 8 << 20;
+
+  /** Fewer bytes of rows take less time to process than to hand to another thread. */
+  private static final long MIN_WORKER_BYTES = 64 << 10;
+
+  MetadataImage getImage() {
+    return cluster.metadata().getImage();
+  }
+
+  /** Returns null if the partition has been purged. */
+  @Nullable Table findTable(long partitionId) {
+    MetadataImage image = getImage();
+    Partition partition = image.partitions().get(partitionId);
+    return partition == null ? null : image.getTableOf(partition);
+  }
+
+  /** Returns the size above which a write or a delta is not kept, so that it evicts little else. */
+  long getMaxDeltaBytes() {
+    return memory.getLimit() / 16;
+  }
+
+  Executor getRowExecutor(long byteCount) {
+    return byteCount < MIN_WORKER_BYTES ? loop : workers;
+  }
+
+  /** Holds {@code byteCount} bytes until {@code task} ends. Fails at once if they are not free. */
+  <T> CompletableFuture<T> runWithMemory(long byteCount, Supplier<CompletableFuture<T>> task) {
+    if (!memory.tryReserve(byteCount)) {
+      return CompletableFuture.failedFuture(memory.rejectAmount(byteCount));
+    }
+    return CompletableFuture.supplyAsync(task, getRowExecutor(byteCount))
+        .thenCompose(future -> future)
+        .whenComplete((_, _) -> memory.release(byteCount));
+  }
+
+  String getOwnAddress() {
+    return cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
+  }
+
+  /** Returns the other live coordinators, or none while some may not know the calls (S14). */
+  List<String> listPeers() {
+    if (!getImage().supports(Feature.DELTA_EXCHANGE)) {
+      return List.of();
+    }
+    return cluster.health().getLiveCoordinators().stream()
+        .map(CoordinatorStatus::getRpcAddress)
+        .filter(Predicate.not(getOwnAddress()::equals))
+        .toList();
+  }
+
+  /**
+   * Returns the peer that computes the partition's deltas for all coordinators, if it is a peer.
+   */
+  Optional<String> findRemoteOwner(long partitionId) {
+    Table table = findTable(partitionId);
+    return table != null && getImage().supports(Feature.DELTA_EXCHANGE)
+        ? new TableOwnership(cluster).findRemoteOwner(table.id())
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,130 @@
+package io.yardmaster.resultcache.delta;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.resultcache.proto.EncodedDelta;
+import io.yardmaster.resultcache.proto.FetchDeltasReply;
+import io.yardmaster.resultcache.proto.FetchDeltasRequest;
+import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies deltas from a peer, and answers the peers' fetches. Confined to the event loop. */
+final class DeltaFetcher {
+  private static final RpcMethod<FetchDeltasRequest, FetchDeltasReply> FETCH =
+      new RpcMethod<>(
+          "deltas.fetch", FetchDeltasRequest.parser(), FetchDeltasReply.parser(), PeerLane.BULK);
+
+  private static final Logger logger = LoggerFactory.getLogger(DeltaFetcher.class);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
+
+  private final DeltaContext context;
+  private final PartitionLogs logs;
+  private final DeltaBuilder builder;
+  private final Counter fetchCounter;
+
+  DeltaFetcher(DeltaContext context, PartitionLogs logs, DeltaBuilder builder) {
+    this.context = context;
+    this.logs = logs;
+    this.builder = builder;
+    fetchCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.fetches");
+    context.cluster().peerServer().register(FETCH, this::answerFetch);
+  }
+
+  /** Stores those missing deltas of {@code range} that the peer can supply. Never fails. */
+  CompletableFuture<?> fetchDeltas(String address, DeltaRange range) {
+    DeltaRange missing = logs.findMissingRange(range).orElse(null);
+    if (missing == null || !context.cluster().peerHealth().checkHealth(address)) {
+      return CompletableFuture.allOf();
+    }
+
+    fetchCounter.increment();
+    FetchDeltasRequest request =
+        FetchDeltasRequest.newBuilder()
+            .setPartitionId(missing.partitionId())
+            .setFromVersion(missing.fromVersion())
+            .setToVersion(missing.toVersion())
+            .addAllColumns(missing.columns())
+            .build();
+    return context
+        .cluster()
+        .peerHealth()
+        .callPeer(address, FETCH, request, NodeReader.TIMEOUT)
+        .thenCompose(
+            reply ->
+                CompletableFuture.supplyAsync(
+                    () -> reply.getDeltasList().stream().map(DeltaFetcher::decodeDelta).toList(),
+                    context.getRowExecutor(reply.getSerializedSize())))
+        .thenAcceptAsync(deltas -> logs.addDeltas(range.partitionId(), deltas), context.loop())
+        .exceptionally(
+            failure -> {
+              logger.debug(
+                  "Cannot fetch deltas of partitionId={} from {}",
+                  range.partitionId(),
+                  address,
+                  failure);
+              return null;
+            });
+  }
+
+  /** It never asks a further peer, so two coordinators cannot wait for each other. */
+  private CompletableFuture<FetchDeltasReply> answerFetch(FetchDeltasRequest request) {
+    DeltaRange range =
+        new DeltaRange(
+            request.getPartitionId(),
+            request.getFromVersion(),
+            request.getToVersion(),
+            request.getColumnsList());
+    return context
+        .cluster()
+        .metadata()
+        .awaitImage(
+            image -> image.getPartition(range.partitionId()).visibleVersion() >= range.toVersion(),
+            CATCH_UP_TIMEOUT)
+        .thenComposeAsync(_ -> builder.buildDeltas(range), context.loop())
+        .thenCompose(_ -> encodeReply(logs.findDeltas(range)));
+  }
+
+  private CompletableFuture<FetchDeltasReply> encodeReply(List<StoredDelta> deltas) {
+    long byteCount = deltas.stream().mapToLong(StoredDelta::getRetainedBytes).sum();
+    return context.runWithMemory(
+        Math.min(byteCount, DeltaContext.MAX_MESSAGE_BYTES),
+        () -> {
+          FetchDeltasReply.Builder reply = FetchDeltasReply.newBuilder();
+          long replyBytes = 0;
+          for (StoredDelta delta : deltas) {
+            EncodedDelta encoded = encodeDelta(delta);
+            replyBytes += encoded.getSerializedSize();
+            if (replyBytes > DeltaContext.MAX_MESSAGE_BYTES) {
+              break;
+            }
+            reply.addDeltas(encoded);
+          }
+          return CompletableFuture.completedFuture(reply.build());
+        });
+  }
+
+  private static EncodedDelta encodeDelta(StoredDelta delta) {
+    return EncodedDelta.newBuilder()
+        .setVersion(delta.version())
+        .setTxnId(delta.txnId())
+        .addAllColumns(delta.added().columns())
+        .setHasAllColumns(delta.hasAllColumns())
+        .setRemoved(BatchCodec.encode(delta.removed().batch()))
+        .setAdded(BatchCodec.encode(delta.added().batch()))
+        .build();
+  }
+
+  private static StoredDelta decodeDelta(EncodedDelta delta) {
+    return new StoredDelta(
+        delta.getVersion(),
+        delta.getTxnId(),
+        delta.getHasAllColumns(),
+        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getRemoved())),
+        ColumnRows.decode(delta.getColumnsList(), List.of(delta.getAdded())));
+  }
+}

@@ -1,0 +1,177 @@
+package io.yardmaster.resultcache.delta;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.cluster.ChangeListener;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.metadata.replay.VersionChange;
+import io.yardmaster.protocol.Column;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator's {@link DeltaSource}.
+ *
+ * <p>The writer of a transaction pushes its rows to the subscribers while the nodes stage them, and
+ * replay tells each coordinator which version they became. For a DUPLICATE table that is the delta.
+ * Upserts and delete predicates also need the stored rows that they remove, which the table's owner
+ * reads from the nodes once for all coordinators. A delta that the owner lacks is computed here or
+ * fetched from any other peer. Everything may be lost at any time, and is then a gap (S13).
+ */
+public final class DeltaStore implements DeltaSource {
+  private static final Logger logger = LoggerFactory.getLogger(DeltaStore.class);
+
+  private final DeltaContext context;
+  private final PartitionLogs logs;
+  private final Subscriptions subscriptions;
+  private final ChunkPusher pusher;
+  private final DeltaBuilder builder;
+  private final DeltaFetcher fetcher;
+  private final Prefetcher prefetcher;
+  private final PartitionTaskQueue loadQueue;
+  private final Counter gapCounter;
+
+  /**
+   * Starts to follow the cluster's changes. Closing {@code loop} stops it.
+   *
+   * @param loop should not be the loop of loads, which must not wait for deltas
+   * @param workers encodes, decodes and folds large batches
+   */
+  public DeltaStore(
+      ClusterContext cluster,
+      Admission admission,
+      EventLoop loop,
+      Executor workers,
+      TabletScanner scanner) {
+    context = new DeltaContext(cluster, loop, workers, admission.getMemory(MemoryShare.DELTAS));
+    logs = new PartitionLogs(context);
+    subscriptions = new Subscriptions(context);
+    pusher = new ChunkPusher(context, subscriptions, logs);
+    builder = new DeltaBuilder(context, logs, scanner);
+    fetcher = new DeltaFetcher(context, logs, builder);
+    prefetcher = new Prefetcher(context, this::loadDeltas);
+    loadQueue = new PartitionTaskQueue(loop);
+    gapCounter = cluster.meterRegistry().counter("yardmaster.deltas.gaps");
+
+    cluster.changes().addListener(new Listener());
+    loop.execute(this::runMaintenance);
+  }
+
+  @Override
+  public DeltaSource.Subscription subscribe(long partitionId) {
+    return subscriptions.subscribe(partitionId);
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Delta>>> readDeltas(
+      long partitionId, long fromVersion, long toVersion, List<Column> columns) {
+    DeltaRange range = new DeltaRange(partitionId, fromVersion, toVersion, columns);
+    Optional<List<Delta>> stored = findDeltas(range);
+    if (stored.isPresent()) {
+      prefetcher.recordHit(partitionId);
+      return CompletableFuture.completedFuture(stored);
+    }
+    if (!columns.stream().allMatch(DeltaSource::hasExactDeltas)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    return CompletableFuture.supplyAsync(
+            () -> {
+              prefetcher.recordMiss(range);
+              return loadDeltas(range);
+            },
+            context.loop())
+        .thenCompose(load -> load)
+        .thenApply(
+            _ -> {
+              Optional<List<Delta>> loaded = findDeltas(range);
+              if (loaded.isEmpty()) {
+                gapCounter.increment();
+              }
+              return loaded;
+            });
+  }
+
+  @Override
+  public OptionalLong findTxnId(long partitionId, long version) {
+    return logs.findTxnId(partitionId, version);
+  }
+
+  private Optional<List<Delta>> findDeltas(DeltaRange range) {
+    List<StoredDelta> deltas = logs.findDeltas(range);
+    return deltas.size() == range.countVersions()
+        ? Optional.of(deltas.stream().map(delta -> delta.selectColumns(range.columns())).toList())
+        : Optional.empty();
+  }
+
+  /** Stores as many deltas of {@code range} as can be had. Never fails. */
+  private CompletableFuture<?> loadDeltas(DeltaRange range) {
+    return loadQueue
+        .submitTask(range.partitionId(), () -> trySources(range))
+        .exceptionally(
+            failure -> {
+              logger.warn("Cannot load deltas of partitionId={}", range.partitionId(), failure);
+              return null;
+            });
+  }
+
+  /** Each source does nothing once no delta is missing. */
+  private CompletableFuture<?> trySources(DeltaRange range) {
+    CompletableFuture<?> attempts = CompletableFuture.allOf();
+    if (logs.findMissingRange(range).isEmpty()) {
+      return attempts;
+    }
+
+    String owner = context.findRemoteOwner(range.partitionId()).orElse(null);
+    if (owner != null) {
+      attempts = fetcher.fetchDeltas(owner, range);
+    }
+    attempts = attempts.thenComposeAsync(_ -> builder.buildDeltas(range), context.loop());
+    for (String peer : context.listPeers()) {
+      if (!peer.equals(owner)) {
+        attempts = attempts.thenComposeAsync(_ -> fetcher.fetchDeltas(peer, range), context.loop());
+      }
+    }
+    return attempts;
+  }
+
+  private void runMaintenance() {
+    context.loop().schedule(Subscriptions.RENEWAL_INTERVAL, this::runMaintenance);
+    subscriptions.renewLeases();
+    logs.removeExpiredEntries(subscriptions::hasSubscriber);
+    builder.removeUnusedHints(subscriptions::hasSubscriber);
+    prefetcher.checkTimeouts(subscriptions::hasLocalSubscriber);
+  }
+
+  /** Costs a load and the journal one task each. */
+  private final class Listener implements ChangeListener {
+    @Override
+    public void onWrite(List<WrittenChunk> chunks) {
+      context.loop().execute(() -> chunks.forEach(this::addChunk));
+    }
+
+    @Override
+    public void onVisible(List<VersionChange> changes) {
+      context.loop().execute(() -> changes.forEach(this::addChange));
+    }
+
+    private void addChunk(WrittenChunk chunk) {
+      if (logs.addChunk(chunk)) {
+        pusher.pushChunk(chunk);
+      }
+    }
+
+    private void addChange(VersionChange change) {
+      logs.addChange(change);
+      prefetcher.addChange(change);
+    }
+  }
+}

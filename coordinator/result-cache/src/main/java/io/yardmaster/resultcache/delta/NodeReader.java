@@ -1,0 +1,127 @@
+package io.yardmaster.resultcache.delta;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.protocol.Column;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Turns writes into deltas by reading the rows that they replace or delete. Thread-safe. */
+final class NodeReader {
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Replies, decoded images and deltas exist together. */
+  private static final int COPIES_PER_READ = 3;
+
+  private final DeltaContext context;
+  private final TabletScanner scanner;
+  private final Counter keyCounter;
+  private final Timer readTimer;
+
+  NodeReader(DeltaContext context, TabletScanner scanner) {
+    this.context = context;
+    this.scanner = scanner;
+    keyCounter = context.cluster().meterRegistry().counter("yardmaster.deltas.read.keys");
+    readTimer = context.cluster().meterRegistry().timer("yardmaster.deltas.read.duration");
+  }
+
+  /** The removed rows are the predicate's matches at the previous version. */
+  CompletableFuture<StoredDelta> readDeletion(
+      VisibleWrite.Deletion deletion, List<Column> readerColumns) {
+    DeletionPlan plan = new DeletionPlan(deletion.predicate(), readerColumns);
+    Partition before = deletion.change().before();
+    IntList buckets = IntArrayList.wrap(Batch.createRowRange(0, before.layout().getBucketCount()));
+    return scanTablets(
+        before,
+        buckets,
+        plan,
+        result ->
+            StoredDelta.ofImages(
+                deletion.change(),
+                ColumnRows.decode(plan.getColumns(), result.batches()),
+                ColumnRows.createEmpty(plan.getColumns())));
+  }
+
+  /** Returns the delta of each of {@code writes}, which are consecutive versions. */
+  CompletableFuture<List<StoredDelta>> readUpserts(
+      Table table, List<VisibleWrite.Rows> writes, ReadHints hints) {
+    long writtenBytes = writes.stream().mapToLong(write -> write.rows().getRetainedBytes()).sum();
+    return context.runWithMemory(
+        writtenBytes,
+        () -> {
+          KeyImages images = new KeyImages(table, hints.getColumns(), writes);
+          Partition before = writes.getFirst().change().before();
+          KeySeekPlan plan =
+              new KeySeekPlan(
+                  table, before, images.getColumns(), images.getKeys(), hints.getMinPrefixLength());
+          CompletableFuture<Batch> beforeRows = readKeys(before, plan, hints);
+          Executor executor = context.getRowExecutor(writtenBytes);
+          return RowFolder.canFold(table)
+              ? beforeRows.thenApplyAsync(images::foldWrites, executor)
+              : beforeRows.thenCombineAsync(
+                  readKeys(writes.getLast().change().after(), plan, hints),
+                  images::matchImages,
+                  executor);
+        });
+  }
+
+  private CompletableFuture<Batch> readKeys(
+      Partition partition, KeySeekPlan plan, ReadHints hints) {
+    keyCounter.increment(plan.getKeyCount());
+    return scanTablets(
+        partition,
+        plan.getBuckets(),
+        plan,
+        result -> {
+          hints.setMinPrefixLength(plan.chooseNextPrefixLength(result.scannedRowCount()));
+          return ColumnRows.decode(plan.getColumns(), result.batches()).batch();
+        });
+  }
+
+  private <T> CompletableFuture<T> scanTablets(
+      Partition partition,
+      IntList buckets,
+      TabletScanner.PlanFactory plan,
+      Function<TabletScanner.Result, T> decoder) {
+    long startNanos = context.loop().nanoTime();
+    Reservation reservation = new Reservation(context.memory());
+    return scanner
+        .scanTablets(
+            partition,
+            buckets,
+            plan,
+            outputBytes -> reserveOutput(reservation, outputBytes),
+            TIMEOUT)
+        .thenCompose(
+            result ->
+                CompletableFuture.supplyAsync(
+                    () -> decoder.apply(result), context.getRowExecutor(result.outputBytes())))
+        .whenComplete(
+            (_, _) -> {
+              reservation.release();
+              readTimer.record(context.loop().nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            });
+  }
+
+  private void reserveOutput(Reservation reservation, long outputBytes) {
+    if (outputBytes > context.getMaxDeltaBytes()) {
+      throw new YardmasterException(
+          ErrorCode.MEMORY_LIMIT,
+          "outputBytes=%d exceeds maxDeltaBytes=%d"
+              .formatted(outputBytes, context.getMaxDeltaBytes()));
+    }
+    reservation.growTo(COPIES_PER_READ * outputBytes);
+  }
+}

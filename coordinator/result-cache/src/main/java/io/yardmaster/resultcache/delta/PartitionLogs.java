@@ -1,0 +1,138 @@
+package io.yardmaster.resultcache.delta;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.cluster.WrittenChunk;
+import io.yardmaster.metadata.replay.VersionChange;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+
+/**
+ * The logs of all partitions, within the memory budget. Confined to the event loop, except where
+ * noted.
+ */
+final class PartitionLogs {
+  /**
+   * Covers the time from pinning an image until the subscription has reached every writer, even one
+   * that has just started. Without it, the loads in flight would be a gap after each first scan.
+   */
+  private static final Duration UNSUBSCRIBED_RETENTION =
+      Subscriptions.RENEWAL_INTERVAL.multipliedBy(3);
+
+  private static final Duration ABANDONED_WRITE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The rest of the budget is for pushes and reads in progress. */
+  private static final int MAX_BUDGET_PERCENT = 75;
+
+  private final DeltaContext context;
+  private final Reservation reservation;
+  private final Map<Long, PartitionLog> logsByPartitionId = new ConcurrentHashMap<>();
+  private long retainedBytes;
+
+  PartitionLogs(DeltaContext context) {
+    this.context = context;
+    reservation = new Reservation(context.memory());
+  }
+
+  /** Returns false if the chunk's write is too large to be kept. */
+  @CanIgnoreReturnValue
+  boolean addChunk(WrittenChunk chunk) {
+    boolean isKept = getOrCreateLog(chunk.partitionId()).addChunk(chunk);
+    updateReservation();
+    return isKept;
+  }
+
+  void addChange(VersionChange change) {
+    getOrCreateLog(change.partitionId()).addChange(change);
+    updateReservation();
+  }
+
+  void addDeltas(long partitionId, List<StoredDelta> deltas) {
+    deltas.forEach(getOrCreateLog(partitionId)::addDelta);
+    updateReservation();
+  }
+
+  void discardWrite(VisibleWrite write) {
+    getOrCreateLog(write.change().partitionId()).discardWrite(write.change().version());
+    updateReservation();
+  }
+
+  List<VisibleWrite> findWritesWithoutDelta(DeltaRange range) {
+    return getOrCreateLog(range.partitionId()).findWritesWithoutDelta(range);
+  }
+
+  /** Returns the deltas of {@code range} that are stored, in order. Thread-safe. */
+  List<StoredDelta> findDeltas(DeltaRange range) {
+    PartitionLog log = logsByPartitionId.get(range.partitionId());
+    return log == null ? List.of() : log.findDeltas(range);
+  }
+
+  /**
+   * Returns the smallest part of {@code range} that has all its missing deltas, if there are any.
+   */
+  Optional<DeltaRange> findMissingRange(DeltaRange range) {
+    List<StoredDelta> deltas = findDeltas(range);
+    if (deltas.size() == range.countVersions()) {
+      return Optional.empty();
+    }
+
+    long fromVersion = range.fromVersion();
+    long toVersion = range.toVersion();
+    for (int index = 0; index < deltas.size(); index++) {
+      if (deltas.get(index).version() == fromVersion + 1) {
+        fromVersion++;
+      }
+      if (deltas.reversed().get(index).version() == toVersion) {
+        toVersion--;
+      }
+    }
+    return Optional.of(
+        new DeltaRange(range.partitionId(), fromVersion, toVersion, range.columns()));
+  }
+
+  /** Thread-safe. */
+  OptionalLong findTxnId(long partitionId, long version) {
+    PartitionLog log = logsByPartitionId.get(partitionId);
+    return log == null ? OptionalLong.empty() : log.findTxnId(version);
+  }
+
+  void removeExpiredEntries(LongPredicate hasSubscriber) {
+    logsByPartitionId.forEach(
+        (partitionId, log) -> {
+          log.removeAbandonedWrites(ABANDONED_WRITE_TIMEOUT);
+          if (!hasSubscriber.test(partitionId)) {
+            log.removeVersionsOlderThan(UNSUBSCRIBED_RETENTION);
+          }
+        });
+    logsByPartitionId.values().removeIf(log -> log.getRetainedBytes() == 0);
+    updateReservation();
+  }
+
+  private PartitionLog getOrCreateLog(long partitionId) {
+    context.loop().checkThread();
+    return logsByPartitionId.computeIfAbsent(
+        partitionId, _ -> new PartitionLog(context, byteCount -> retainedBytes += byteCount));
+  }
+
+  /**
+   * Evicts from the largest log: by age, a busy partition would displace a quiet one's unread
+   * deltas.
+   */
+  private void updateReservation() {
+    long maxBytes = context.memory().getLimit() * MAX_BUDGET_PERCENT / 100;
+    while (retainedBytes > maxBytes || !reservation.tryGrowTo(retainedBytes, 0)) {
+      PartitionLog largest =
+          Collections.max(
+              logsByPartitionId.values(), Comparator.comparingLong(PartitionLog::getRetainedBytes));
+      largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
+    }
+    reservation.shrinkTo(retainedBytes);
+  }
+}

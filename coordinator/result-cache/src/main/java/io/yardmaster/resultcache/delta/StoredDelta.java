@@ -1,0 +1,40 @@
+package io.yardmaster.resultcache.delta;
+
+import io.yardmaster.metadata.replay.VersionChange;
+import io.yardmaster.protocol.Column;
+import java.util.List;
+
+/**
+ * A {@link Delta} with the columns of all its readers.
+ *
+ * @param hasAllColumns whether every other column, even one that is added later, has its default
+ */
+record StoredDelta(
+    long version, long txnId, boolean hasAllColumns, ColumnRows removed, ColumnRows added) {
+  /** Returns the delta of rows that a DUPLICATE table appends. */
+  static StoredDelta ofAppend(VersionChange change, ColumnRows rows) {
+    return new StoredDelta(
+        change.version(),
+        change.txnId(),
+        /* hasAllColumns= */ true,
+        ColumnRows.createEmpty(rows.columns()),
+        rows);
+  }
+
+  static StoredDelta ofImages(VersionChange change, ColumnRows removed, ColumnRows added) {
+    return new StoredDelta(
+        change.version(), change.txnId(), /* hasAllColumns= */ false, removed, added);
+  }
+
+  boolean hasColumns(List<Column> columns) {
+    return hasAllColumns || columns.stream().allMatch(added::hasColumn);
+  }
+
+  Delta selectColumns(List<Column> columns) {
+    return new Delta(version, txnId, removed.selectColumns(columns), added.selectColumns(columns));
+  }
+
+  long getRetainedBytes() {
+    return removed.getRetainedBytes() + added.getRetainedBytes();
+  }
+}
