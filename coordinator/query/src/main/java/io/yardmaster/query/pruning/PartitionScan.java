@@ -9,9 +9,15 @@ import java.util.List;
  * The part of one partition that a scan reads, at the partition's visible version.
  *
  * @param buckets ascending, and not empty
- * @param conjuncts those of the scan's predicate that the partition's bounds do not imply
+ * @param conjuncts those of the scan's predicate that the partition's bounds do not imply, followed
+ *     by {@code impliedConjunctCount} implied ones that only let nodes seek
  */
-public record PartitionScan(Partition partition, IntList buckets, List<Expr> conjuncts) {
+public record PartitionScan(
+    Partition partition, IntList buckets, List<Expr> conjuncts, int impliedConjunctCount) {
+  public PartitionScan(Partition partition, IntList buckets, List<Expr> conjuncts) {
+    this(partition, buckets, conjuncts, 0);
+  }
+
   public static int countTablets(List<PartitionScan> partitions) {
     int tabletCount = 0;
     for (PartitionScan partition : partitions) {

@@ -52,8 +52,11 @@ public final class ScanPruner {
       if (!partition.isEmpty()) {
         IntList buckets = bucketPruner.selectBuckets(partition.layout().getBucketCount());
         selected.add(
-            new PartitionScan(
-                partition, buckets, removeImplied(conjuncts, matchers, candidate, isKeyColumn)));
+            removeImplied(
+                new PartitionScan(partition, buckets, conjuncts),
+                matchers,
+                candidate,
+                isKeyColumn));
       }
     }
     return selected;
@@ -63,11 +66,12 @@ public final class ScanPruner {
    * Removes what the bounds imply. A node seeks on a key column only after equalities on all
    * earlier ones (Q2), so implied equalities stay if a condition on a key column remains.
    */
-  private static List<Expr> removeImplied(
-      List<Expr> conjuncts,
+  private static PartitionScan removeImplied(
+      PartitionScan scan,
       List<BoundsMatcher> matchers,
       PartitionTree.Leaf partition,
       IntPredicate isKeyColumn) {
+    List<Expr> conjuncts = scan.conjuncts();
     List<Expr> remaining = new ArrayList<>(conjuncts.size());
     List<Expr> impliedEqualities = new ArrayList<>();
     for (int index = 0; index < conjuncts.size(); index++) {
@@ -78,11 +82,13 @@ public final class ScanPruner {
         impliedEqualities.add(conjunct);
       }
     }
+    int requiredCount = remaining.size();
     if (!impliedEqualities.isEmpty()
         && remaining.stream().anyMatch(conjunct -> ColumnUsage.usesColumn(conjunct, isKeyColumn))) {
       remaining.addAll(impliedEqualities);
     }
-    return remaining;
+    return new PartitionScan(
+        scan.partition(), scan.buckets(), remaining, remaining.size() - requiredCount);
   }
 
   /** Returns the index in {@code columns} of each of {@code columnIds}, or -1. */

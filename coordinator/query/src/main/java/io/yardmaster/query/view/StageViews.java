@@ -1,0 +1,204 @@
+package io.yardmaster.query.view;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.operator.MemoryReservation;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ValuesOperator;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.planner.plan.AggregateCall;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.operator.LocalOperatorFactory;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.plan.SplitAggregate;
+import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.resultcache.view.Measure;
+import io.yardmaster.resultcache.view.ViewInput;
+import io.yardmaster.resultcache.view.ViewLookup;
+import io.yardmaster.resultcache.view.ViewPlanner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stage as the views see it: a scan with filters, projections and broadcast joins; the aggregate
+ * or top-N above them, which the views answer; and the <i>upper operators</i> above that. A
+ * fragment has upper operators only if no group spans tablets. Not thread-safe.
+ */
+public final class StageViews {
+  private static final int MAX_TOP_ROW_COUNT = 10_000;
+
+  private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
+
+  /** From the lowest to the stage's root. Those that the views compute are removed. */
+  private final Deque<PhysicalPlan.Operation> upperOperators = new ArrayDeque<>();
+
+  private List<DataType> answerTypes = List.of();
+  private @Nullable String unsupportedReason;
+  private @Nullable ViewPlanner planner;
+  private PhysicalPlan.@Nullable TableScan scan;
+  private @Nullable PartitionScan previousPartition;
+  private List<ViewLookup> previousCandidates = List.of();
+
+  private StageViews(Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+    this.broadcastRows = broadcastRows;
+  }
+
+  public static StageViews analyze(
+      PhysicalPlan stageRoot, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+    StageViews views = new StageViews(broadcastRows);
+    views.unsupportedReason = views.planStage(stageRoot);
+    return views;
+  }
+
+  /** Returns why no view can answer the stage, or null. The other methods require null. */
+  public @Nullable String getUnsupportedReason() {
+    return unsupportedReason;
+  }
+
+  /**
+   * Returns the ways to answer for {@code partition}, from the most general to the most specific.
+   */
+  public List<ViewLookup> listCandidates(PartitionScan partition) {
+    if (previousPartition == null
+        || !previousPartition.conjuncts().equals(partition.conjuncts())
+        || previousPartition.impliedConjunctCount() != partition.impliedConjunctCount()
+        || previousPartition.hasPrunedBuckets() != partition.hasPrunedBuckets()) {
+      AccessPath path = AccessPath.find(requireNonNull(scan), partition);
+      previousCandidates =
+          requireNonNull(planner).listCandidates(path.accessConjuncts(), path.filterConjuncts());
+      previousPartition = partition;
+    }
+    return previousCandidates;
+  }
+
+  /** Returns the types of the rows of every candidate's answer. */
+  public List<DataType> getAnswerTypes() {
+    return answerTypes;
+  }
+
+  public boolean hasUpperOperators() {
+    return !upperOperators.isEmpty();
+  }
+
+  /** Turns the concatenated {@code answers} of one or more partitions into rows of the stage. */
+  public Operator finishRows(
+      Operator answers, LocalOperatorFactory factory, Supplier<MemoryReservation> reservations) {
+    Operator rows = answers;
+    for (PhysicalPlan.Operation operation : upperOperators) {
+      List<Operator> inputs =
+          operation.operator() instanceof LogicalPlan.Join
+              ? List.of(rows, decodeRows(getRightRows(operation)))
+              : List.of(rows);
+      rows = factory.createOperator(operation.operator(), inputs, reservations.get());
+    }
+    return rows;
+  }
+
+  /** This and the other planning methods return the reason why they fail, or null. */
+  private @Nullable String planStage(PhysicalPlan stageRoot) {
+    PhysicalPlan node = stageRoot;
+    while (node instanceof PhysicalPlan.Operation operation
+        && !(operation.inputs().getLast() instanceof PhysicalPlan.Exchange)) {
+      upperOperators.addFirst(operation);
+      node = operation.inputs().getFirst();
+    }
+    if (!(node instanceof PhysicalPlan.TableScan tableScan)) {
+      return "it reads rows from other storage nodes";
+    }
+    scan = tableScan;
+    List<Column> columns = tableScan.scan().columns();
+    if (Iterables.any(
+        columns,
+        column ->
+            column.getAggregation() == Aggregation.SUM
+                && Types.isFloatingPoint(column.getType()))) {
+      return "compaction can change the rounding of a floating-point SUM column";
+    }
+    ViewInput input = ViewInput.ofScan(columns);
+    while (!upperOperators.isEmpty()) {
+      PhysicalPlan.Operation operation = upperOperators.removeFirst();
+      switch (operation.operator()) {
+        case LogicalPlan.Filter filter -> input = input.withFilter(filter.predicate());
+        case LogicalPlan.Project project -> input = input.withProjection(project.expressions());
+        case LogicalPlan.Join join -> input = input.withJoin(join, getRightRows(operation));
+        case LogicalPlan.Aggregate aggregate -> {
+          return planAggregate(
+              input, aggregate, tableScan.table().definition().getKeyModel() == KeyModel.DUPLICATE);
+        }
+        case LogicalPlan.Sort sort -> {
+          return planTopRows(input, sort);
+        }
+        default ->
+            throw new IllegalArgumentException(
+                "Not an operation of a fragment: "
+                    + operation.operator().getClass().getSimpleName());
+      }
+      if (input.isTooLarge()) {
+        return "its expressions are too large";
+      }
+    }
+    return "it has neither an aggregate on storage nodes nor ORDER BY with LIMIT";
+  }
+
+  private @Nullable String planAggregate(
+      ViewInput input, LogicalPlan.Aggregate aggregate, boolean isAppendOnly) {
+    if (Iterables.any(aggregate.calls(), AggregateCall::distinct)) {
+      SplitAggregate split = SplitAggregate.split(aggregate);
+      upperOperators.addFirst(new PhysicalPlan.Operation(split.merge(), List.of()));
+      return planAggregate(input, split.partial(), isAppendOnly);
+    }
+    List<Measure> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      calls.add(
+          new Measure(
+              PlanNodes.encodeFunction(call.kind()), input.selectOutputs(call.arguments())));
+    }
+    if (!isAppendOnly && Iterables.any(calls, Measure::isInexactSum)) {
+      return "an updated row cannot be subtracted exactly from a floating-point sum";
+    }
+    answerTypes = aggregate.types();
+    planner =
+        ViewPlanner.forAggregate(
+            input, input.selectOutputs(aggregate.groupColumns()), calls, isAppendOnly);
+    return null;
+  }
+
+  private @Nullable String planTopRows(ViewInput input, LogicalPlan.Sort sort) {
+    long limit = sort.limit().orElseThrow();
+    if (sort.keys().isEmpty()) {
+      return "it has LIMIT without ORDER BY";
+    }
+    if (limit < 1 || limit > MAX_TOP_ROW_COUNT) {
+      return "OFFSET + LIMIT = %d is outside 1 to %d".formatted(limit, MAX_TOP_ROW_COUNT);
+    }
+    answerTypes = sort.types();
+    planner = ViewPlanner.forTopRows(input, sort.keys(), (int) limit);
+    return null;
+  }
+
+  private PlanNode.Values getRightRows(PhysicalPlan.Operation join) {
+    return broadcastRows.apply((PhysicalPlan.Broadcast) join.inputs().getLast());
+  }
+
+  private static Operator decodeRows(PlanNode.Values values) {
+    List<DataType> types = values.getTypesList();
+    return new ValuesOperator(
+        types,
+        Lists.transform(values.getBatchesList(), batch -> BatchCodec.decode(batch, types))
+            .iterator());
+  }
+}

@@ -1,0 +1,82 @@
+package io.yardmaster.resultcache.run;
+
+import io.yardmaster.engine.operator.RowOrder;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.KeyTable;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+
+/** Replaces each value of a column by its rank among the distinct values. NULL has the lowest. */
+final class DictionaryEncoder {
+  private static final RowOrder ASCENDING =
+      new RowOrder(List.of(PlanNode.Sort.Key.newBuilder().setNullsFirst(true).build()));
+
+  private final Vector dictionary;
+  private final int[] ranks;
+
+  DictionaryEncoder(Vector values) {
+    // Floating-point values are compared by their bits, so that -0 does not become 0.
+    DataType hashedType = Types.isFloatingPoint(values.getType()) ? Types.BIGINT : values.getType();
+    KeyTable table = new KeyTable(List.of(hashedType));
+    ranks = table.addKeys(Batch.of(values.size(), values.withType(hashedType)));
+    Vector distinctValues = table.getKeys().getColumn(0).withType(values.getType());
+    int[] sortedIds = sortValues(distinctValues);
+    dictionary = distinctValues.select(sortedIds, sortedIds.length);
+    int[] ranksById = new int[sortedIds.length];
+    for (int rank = 0; rank < sortedIds.length; rank++) {
+      ranksById[sortedIds[rank]] = rank;
+    }
+    for (int row = 0; row < ranks.length; row++) {
+      ranks[row] = ranksById[ranks[row]];
+    }
+  }
+
+  int getCardinality() {
+    return dictionary.size();
+  }
+
+  /** Returns {@code rows} in the direction of {@code key}, by a stable counting sort. */
+  int[] sortRows(int[] rows, PlanNode.Sort.Key key) {
+    int cardinality = getCardinality();
+    int[] offsets = new int[cardinality];
+    for (int rank : ranks) {
+      offsets[rank]++;
+    }
+    // Rotating the ranks by one makes NULL the highest.
+    int rotation = dictionary.isNull(0) && key.getNullsFirst() == key.getDescending() ? 1 : 0;
+    int offset = 0;
+    for (int index = 0; index < cardinality; index++) {
+      int rank = ((key.getDescending() ? cardinality - 1 - index : index) + rotation) % cardinality;
+      int rowCount = offsets[rank];
+      offsets[rank] = offset;
+      offset += rowCount;
+    }
+    int[] sortedRows = new int[rows.length];
+    for (int row : rows) {
+      sortedRows[offsets[ranks[row]]++] = row;
+    }
+    return sortedRows;
+  }
+
+  KeyColumn createColumn(int[] sortedRows) {
+    long[] sortedRanks = new long[sortedRows.length];
+    for (int index = 0; index < sortedRows.length; index++) {
+      sortedRanks[index] = ranks[sortedRows[index]];
+    }
+    return new KeyColumn(
+        StoredColumn.copyOf(dictionary), PackedLongs.pack(sortedRanks, sortedRanks.length));
+  }
+
+  private static int[] sortValues(Vector values) {
+    if (!values.hasIntegerSlots() || values.mayHaveNulls()) {
+      return ASCENDING.sortRows(Batch.of(values.size(), values));
+    }
+    int[] rows = Batch.createRowRange(0, values.size());
+    LongArrays.radixSortIndirect(rows, values.getSlots(), 0, rows.length, /* stable= */ false);
+    return rows;
+  }
+}

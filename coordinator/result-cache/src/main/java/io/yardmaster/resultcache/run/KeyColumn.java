@@ -1,0 +1,107 @@
+package io.yardmaster.resultcache.run;
+
+import com.google.common.io.ByteArrayDataOutput;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.DataType;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+
+/** A column stored as its distinct values in ascending order, and each row's rank among them. */
+public final class KeyColumn {
+  private static final int OVERHEAD_BYTES = 24;
+
+  private final StoredColumn dictionary;
+  private final PackedLongs ranks;
+
+  KeyColumn(StoredColumn dictionary, PackedLongs ranks) {
+    this.dictionary = dictionary;
+    this.ranks = ranks;
+  }
+
+  static KeyColumn readFrom(ByteBuffer input, DataType type) {
+    return new KeyColumn(StoredColumn.readFrom(input, type), PackedLongs.readFrom(input));
+  }
+
+  public int getCardinality() {
+    return dictionary.size();
+  }
+
+  /** Returns the rank of each row of {@code ranges}, or all ranks if those are fewer. */
+  public int[] listPossibleRanks(RowRanges ranges) {
+    return ranges.getRowCount() < dictionary.size()
+        ? getRanks(ranges.splitIntoRows(Integer.MAX_VALUE).copyStarts())
+        : Batch.createRowRange(0, dictionary.size());
+  }
+
+  /** Returns the value of each of {@code selectedRanks}. */
+  public Vector selectRanks(int[] selectedRanks) {
+    return dictionary.selectRows(selectedRanks);
+  }
+
+  public int getRank(int row) {
+    return (int) ranks.get(row);
+  }
+
+  void writeTo(ByteArrayDataOutput output) {
+    dictionary.writeTo(output);
+    ranks.writeTo(output);
+  }
+
+  /** Returns the first row of a sorted range that has at least {@code rank}, or {@code end}. */
+  int findFirstRow(int rank, int start, int end) {
+    return ranks.findLowerBound(rank, start, end);
+  }
+
+  int[] getRanks(int[] rows) {
+    int[] selectedRanks = new int[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      selectedRanks[index] = getRank(rows[index]);
+    }
+    return selectedRanks;
+  }
+
+  /** Returns the ranks of the values for which {@code comparison} is TRUE. */
+  BitSet findRanks(KeyComparison comparison) {
+    BitSet matches = new BitSet();
+    Vector literals = comparison.literals();
+    int firstRank = dictionary.isNull(0) ? 1 : 0;
+    for (int index = 0; index < literals.size(); index++) {
+      if (literals.isNull(index)) {
+        continue;
+      }
+      int equalStart = findLowerBound(literals, index);
+      int equalEnd = equalStart;
+      while (equalEnd < dictionary.size()
+          && dictionary.compareValue(equalEnd, literals, index) == 0) {
+        equalEnd++;
+      }
+      switch (comparison.kind()) {
+        case EQUAL -> matches.set(equalStart, equalEnd);
+        case LESS -> matches.set(firstRank, equalStart);
+        case LESS_OR_EQUAL -> matches.set(firstRank, equalEnd);
+        case GREATER -> matches.set(equalEnd, dictionary.size());
+        case GREATER_OR_EQUAL -> matches.set(equalStart, dictionary.size());
+      }
+    }
+    return matches;
+  }
+
+  long getRetainedBytes() {
+    return OVERHEAD_BYTES + dictionary.getRetainedBytes() + ranks.getRetainedBytes();
+  }
+
+  private int findLowerBound(Vector literals, int literalIndex) {
+    int low = 0;
+    int high = dictionary.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (dictionary.compareValue(middle, literals, literalIndex) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

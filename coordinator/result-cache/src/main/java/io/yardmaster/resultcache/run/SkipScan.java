@@ -1,0 +1,94 @@
+package io.yardmaster.resultcache.run;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search of a {@link SortedRun}. It descends through the keys in sort order. At each key it
+ * seeks the matching values, and visits them one by one only if they or later keys must be told
+ * apart.
+ */
+final class SkipScan {
+  private final List<KeyColumn> keys;
+  private final int[] sortOrder;
+  private final BitSet groupKeys;
+
+  /** Null for a key without comparisons. */
+  private final @Nullable BitSet[] matchingRanks;
+
+  private final RowRanges ranges = new RowRanges();
+
+  /** The length of the shortest prefix of the sort order with all compared and grouped keys. */
+  private int levelCount;
+
+  SkipScan(List<KeyColumn> keys, int[] sortOrder, BitSet groupKeys) {
+    this.keys = keys;
+    this.sortOrder = sortOrder;
+    this.groupKeys = groupKeys;
+    matchingRanks = new BitSet[keys.size()];
+  }
+
+  RowRanges findRanges(List<KeyComparison> comparisons, int rowCount) {
+    for (KeyComparison comparison : comparisons) {
+      BitSet ranks = keys.get(comparison.keyIndex()).findRanks(comparison);
+      BitSet previousRanks = matchingRanks[comparison.keyIndex()];
+      if (previousRanks != null) {
+        ranks.and(previousRanks);
+      }
+      if (ranks.isEmpty()) {
+        return ranges;
+      }
+      matchingRanks[comparison.keyIndex()] = ranks;
+    }
+    for (int level = 0; level < sortOrder.length; level++) {
+      if (matchingRanks[sortOrder[level]] != null || groupKeys.get(sortOrder[level])) {
+        levelCount = level + 1;
+      }
+    }
+    scanLevel(0, 0, rowCount);
+    return ranges;
+  }
+
+  /** The rows in [{@code start}, {@code end}) are equal in the keys before {@code level}. */
+  private void scanLevel(int level, int start, int end) {
+    if (level == levelCount) {
+      ranges.addRange(start, end);
+      return;
+    }
+    BitSet matches = matchingRanks[sortOrder[level]];
+    if (matches == null) {
+      scanMatches(level, start, end);
+      return;
+    }
+    KeyColumn key = keys.get(sortOrder[level]);
+    int row = start;
+    while (row < end) {
+      int rank = matches.nextSetBit(key.getRank(row));
+      if (rank < 0) {
+        return;
+      }
+      int matchStart = key.findFirstRow(rank, row, end);
+      row = key.findFirstRow(matches.nextClearBit(rank), matchStart, end);
+      if (matchStart < row) {
+        scanMatches(level, matchStart, row);
+      }
+    }
+  }
+
+  private void scanMatches(int level, int start, int end) {
+    if (level == levelCount - 1 && !groupKeys.get(sortOrder[level])) {
+      ranges.addRange(start, end);
+    } else if (level == sortOrder.length - 1) {
+      ranges.addRows(start, end);
+    } else {
+      KeyColumn key = keys.get(sortOrder[level]);
+      int row = start;
+      while (row < end) {
+        int valueEnd = key.findFirstRow(key.getRank(row) + 1, row + 1, end);
+        scanLevel(level + 1, row, valueEnd);
+        row = valueEnd;
+      }
+    }
+  }
+}

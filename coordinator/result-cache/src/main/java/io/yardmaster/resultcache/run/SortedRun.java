@@ -1,0 +1,170 @@
+package io.yardmaster.resultcache.run;
+
+import com.google.common.collect.Iterables;
+import com.google.common.io.ByteArrayDataOutput;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * One or more immutable rows with distinct keys: key columns, followed by value columns.
+ *
+ * <p>The rows are sorted by the leading keys in the order of rising cardinality, and then by the
+ * trailing keys. A search by any leading key therefore skips over few values of the others, so one
+ * run serves filters on each of them.
+ */
+public final class SortedRun {
+  /** The object, its sort order and its lists. */
+  private static final int OVERHEAD_BYTES = 160;
+
+  private final int rowCount;
+  private final int[] sortOrder;
+  private final List<KeyColumn> keys;
+  private final List<StoredColumn> values;
+
+  private SortedRun(
+      int rowCount, int[] sortOrder, List<KeyColumn> keys, List<StoredColumn> values) {
+    this.rowCount = rowCount;
+    this.sortOrder = sortOrder;
+    this.keys = List.copyOf(keys);
+    this.values = List.copyOf(values);
+  }
+
+  /**
+   * Sorts and compresses {@code rows}.
+   *
+   * @param trailingKeys the columns after the leading keys. Only one that is ascending with NULL
+   *     first can be searched.
+   */
+  public static SortedRun create(
+      Batch rows, int leadingKeyCount, List<PlanNode.Sort.Key> trailingKeys) {
+    List<DictionaryEncoder> encoders = new ArrayList<>();
+    for (int column = 0; column < leadingKeyCount + trailingKeys.size(); column++) {
+      encoders.add(new DictionaryEncoder(rows.getColumn(column)));
+    }
+    List<PlanNode.Sort.Key> sortKeys = new ArrayList<>(listAscendingKeys(0, leadingKeyCount));
+    sortKeys.sort(Comparator.comparingInt(key -> encoders.get(key.getColumn()).getCardinality()));
+    sortKeys.addAll(trailingKeys);
+    int[] sortedRows = Batch.createRowRange(0, rows.getRowCount());
+    for (PlanNode.Sort.Key key : sortKeys.reversed()) {
+      sortedRows = encoders.get(key.getColumn()).sortRows(sortedRows, key);
+    }
+    List<KeyColumn> keys = new ArrayList<>();
+    for (DictionaryEncoder encoder : encoders) {
+      keys.add(encoder.createColumn(sortedRows));
+    }
+    List<StoredColumn> values = new ArrayList<>();
+    for (int column = keys.size(); column < rows.getColumnCount(); column++) {
+      values.add(StoredColumn.copyOf(rows.getColumn(column).select(sortedRows, sortedRows.length)));
+    }
+    return new SortedRun(
+        rows.getRowCount(),
+        sortKeys.stream().mapToInt(PlanNode.Sort.Key::getColumn).toArray(),
+        keys,
+        values);
+  }
+
+  /** Returns searchable sort keys for the columns in [{@code start}, {@code end}). */
+  public static List<PlanNode.Sort.Key> listAscendingKeys(int start, int end) {
+    return IntStream.range(start, end)
+        .mapToObj(
+            column -> PlanNode.Sort.Key.newBuilder().setColumn(column).setNullsFirst(true).build())
+        .toList();
+  }
+
+  /** Reads what {@link #writeTo} wrote for columns of {@code types}. */
+  public static SortedRun readFrom(ByteBuffer input, List<DataType> types) {
+    int rowCount = input.getInt();
+    int[] sortOrder = new int[input.getInt()];
+    Arrays.setAll(sortOrder, _ -> input.getInt());
+    List<KeyColumn> keys = new ArrayList<>();
+    List<StoredColumn> values = new ArrayList<>();
+    for (DataType type : types) {
+      if (keys.size() < sortOrder.length) {
+        keys.add(KeyColumn.readFrom(input, type));
+      } else {
+        values.add(StoredColumn.readFrom(input, type));
+      }
+    }
+    return new SortedRun(rowCount, sortOrder, keys, values);
+  }
+
+  public void writeTo(ByteArrayDataOutput output) {
+    output.writeInt(rowCount);
+    output.writeInt(sortOrder.length);
+    Arrays.stream(sortOrder).forEach(output::writeInt);
+    keys.forEach(key -> key.writeTo(output));
+    values.forEach(value -> value.writeTo(output));
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public KeyColumn getKey(int keyIndex) {
+    return keys.get(keyIndex);
+  }
+
+  /** Returns the value column at {@code valueIndex}, a BIGINT without NULL, by row. */
+  public IntToLongFunction getIntegerValues(int valueIndex) {
+    return ((PackedColumn) values.get(valueIndex))::getLong;
+  }
+
+  /**
+   * Returns the rows that satisfy all {@code comparisons}, as ranges within which the keys with an
+   * index in {@code groupKeys} are constant.
+   */
+  public RowRanges findRanges(List<KeyComparison> comparisons, BitSet groupKeys) {
+    return new SkipScan(keys, sortOrder, groupKeys).findRanges(comparisons, rowCount);
+  }
+
+  /** Returns whether {@link #readRanges} can sum the values of several rows. */
+  public boolean isSummable() {
+    return Iterables.all(
+        values, value -> value instanceof PackedColumn packed && packed.isSummable());
+  }
+
+  /** Returns a lazy batch with the keys of each range's first row, and the sums of its values. */
+  public Batch readRanges(RowRanges ranges) {
+    int[] starts = ranges.copyStarts();
+    return Batch.createLazy(
+        starts.length,
+        keys.size() + values.size(),
+        column -> {
+          if (column < keys.size()) {
+            KeyColumn key = keys.get(column);
+            return key.selectRanks(key.getRanks(starts));
+          }
+          StoredColumn value = values.get(column - keys.size());
+          return ranges.getRowCount() == starts.length
+              ? value.selectRows(starts)
+              : ((PackedColumn) value).sumRanges(ranges);
+        });
+  }
+
+  /** Returns a lazy batch of the rows in [{@code start}, {@code end}). */
+  public Batch readRows(int start, int end) {
+    RowRanges rows = new RowRanges();
+    rows.addRows(start, end);
+    return readRanges(rows);
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = OVERHEAD_BYTES;
+    for (KeyColumn key : keys) {
+      byteCount += key.getRetainedBytes();
+    }
+    for (StoredColumn value : values) {
+      byteCount += value.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}

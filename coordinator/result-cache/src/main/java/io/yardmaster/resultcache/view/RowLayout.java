@@ -1,0 +1,120 @@
+package io.yardmaster.resultcache.view;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.operator.Accumulator;
+import io.yardmaster.engine.operator.Aggregator;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Rows of keys followed by partial results of {@code measures}, and how to combine them. The first
+ * measure is {@link Measure#ROW_COUNT}, and each extremum's key measure is among them.
+ */
+record RowLayout(List<DataType> types, List<Measure> measures) {
+  static RowLayout create(List<Expr> keys, List<Measure> measures) {
+    return new RowLayout(
+        Types.concat(Expr.getTypes(keys), Lists.transform(measures, Measure::getResultType)),
+        measures);
+  }
+
+  /** Returns the indexes in [{@code start}, {@code end}). */
+  static List<Integer> listIndexes(int start, int end) {
+    return IntList.of(Batch.createRowRange(start, end));
+  }
+
+  /** {@code column} has integer slots, in which NULL is stored as zero. */
+  static Vector replaceNullsWithZero(Vector column) {
+    return column.mayHaveNulls()
+        ? Vector.wrap(column.getType(), Arrays.copyOf(column.getSlots(), column.size()))
+        : column;
+  }
+
+  int getKeyCount() {
+    return types.size() - measures.size();
+  }
+
+  boolean isInvertible() {
+    return Iterables.all(measures, Measure::isInvertible);
+  }
+
+  /** Returns an aggregator that combines the rows with equal keys into one. */
+  Aggregator createMerger() {
+    int keyCount = getKeyCount();
+    List<Aggregator.AggregateCall> calls = new ArrayList<>(measures.size());
+    for (Measure measure : measures) {
+      int column = keyCount + calls.size();
+      List<Integer> arguments =
+          measure.isExtremum() && measure.arguments().size() > 1
+              ? List.of(column, keyCount + measures.indexOf(measure.getKeyMeasure()))
+              : List.of(column);
+      PlanNode.Aggregate.Function function =
+          measure.isCount() ? PlanNode.Aggregate.Function.SUM : measure.function();
+      calls.add(
+          new Aggregator.AggregateCall(
+              Accumulator.create(function, Types.select(types, arguments)), arguments, false));
+    }
+    return new Aggregator(types, listIndexes(0, keyCount), calls);
+  }
+
+  Batch mergeRows(List<Batch> batches) {
+    Aggregator merger = createMerger();
+    batches.forEach(merger::addBatch);
+    return merger.finish();
+  }
+
+  /** Returns the rows that cancel {@code rows}. All measures must be invertible. */
+  Batch negateRows(Batch rows) {
+    return Batch.createLazy(
+        rows.getRowCount(),
+        types.size(),
+        column -> {
+          if (column < getKeyCount()) {
+            return rows.getColumn(column);
+          }
+          Expr value = new Expr.ColumnReference(column, types.get(column));
+          return InterruptibleFunctions.COMPILER
+              .compile(new Expr.Call("negate", value.type(), List.of(value)), types)
+              .evaluate(rows);
+        });
+  }
+
+  /**
+   * Drops the rows whose measures are all zero, and stores exact sums of no values as zero. A
+   * change with a row count of zero may still change a sum.
+   */
+  Batch normalizeRows(Batch rows) {
+    int keyCount = getKeyCount();
+    Batch retained = rows.retainRows(row -> !isZero(rows, row, keyCount));
+    return Batch.createLazy(
+        retained.getRowCount(),
+        types.size(),
+        column -> {
+          Vector values = retained.getColumn(column);
+          return column >= keyCount
+                  && measures.get(column - keyCount).isInvertible()
+                  && values.hasIntegerSlots()
+              ? replaceNullsWithZero(values)
+              : values;
+        });
+  }
+
+  private static boolean isZero(Batch rows, int row, int keyCount) {
+    for (int column = keyCount; column < rows.getColumnCount(); column++) {
+      Vector values = rows.getColumn(column);
+      if (values.getLong(row) != 0 || values.getHighWord(row) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,17 @@
+package io.yardmaster.resultcache.view;
+
+import io.yardmaster.engine.EngineException;
+import java.util.List;
+
+/** One way to compute a fragment's rows for a partition from views. Thread-safe. */
+public interface ViewLookup {
+  List<ViewDefinition> getViews();
+
+  /**
+   * Computes the rows from a state of each of {@link #getViews}, all at one version of a partition.
+   *
+   * @throws EngineException if a predicate fails or a sum overflows. The cause may be a row that
+   *     the query does not read, so only a scan can decide whether the query fails.
+   */
+  Answer computeAnswer(List<ViewState> states);
+}

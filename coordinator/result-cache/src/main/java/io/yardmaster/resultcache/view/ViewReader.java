@@ -1,0 +1,136 @@
+package io.yardmaster.resultcache.view;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.expression.RowFilter;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.InterruptibleFunctions;
+import io.yardmaster.resultcache.run.KeyComparison;
+import io.yardmaster.resultcache.run.RowRanges;
+import io.yardmaster.resultcache.run.SortedRun;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the view for a grouping under a {@link FilterSplit}, and selects rows of its states. */
+final class ViewReader {
+  private final IncrementalView view;
+  private final List<KeyComparison> comparisons = new ArrayList<>();
+
+  /** The pulled-up conjuncts that are not comparisons with literals, over the view's rows. */
+  private final @Nullable RowFilter residualFilter;
+
+  /** The index of each group expression among the view's keys. */
+  private final List<Integer> groupKeys;
+
+  private ViewReader(
+      RowSource source,
+      FilterSplit filter,
+      List<Expr> groups,
+      List<Measure> measures,
+      List<Expr> rowColumns,
+      @Nullable Truncation truncation) {
+    List<Expr> leadingKeys = new ArrayList<>(groups);
+    List<Expr> rangeKeys = new ArrayList<>();
+    List<LiteralComparison> literalComparisons = new ArrayList<>();
+    List<Expr> residuals = new ArrayList<>();
+    for (Expr conjunct : filter.pulledUpConjuncts()) {
+      LiteralComparison comparison = LiteralComparison.tryParse(conjunct);
+      if (comparison == null) {
+        residuals.add(conjunct);
+        conjunct.forEachNode(
+            node -> {
+              if (node instanceof Expr.ColumnReference) {
+                leadingKeys.add(node);
+              }
+            });
+      } else {
+        literalComparisons.add(comparison);
+        // A range of the last key is contiguous in each group, so prefix sums answer it.
+        (comparison.isRange() && truncation == null ? rangeKeys : leadingKeys)
+            .add(comparison.operand());
+      }
+    }
+    List<Expr> keys = ExpressionOrder.sortDistinct(leadingKeys);
+    int leadingKeyCount = keys.size();
+    rangeKeys.removeAll(keys);
+    keys.addAll(ExpressionOrder.sortDistinct(rangeKeys));
+    keys.addAll(rowColumns);
+    view =
+        new IncrementalView(
+            new ViewQuery(source, filter.viewConjuncts(), keys, leadingKeyCount, measures),
+            truncation);
+    groupKeys = List.copyOf(Lists.transform(groups, keys::indexOf));
+    for (LiteralComparison comparison : literalComparisons) {
+      comparisons.add(
+          new KeyComparison(
+              keys.indexOf(comparison.operand()), comparison.kind(), comparison.encodeLiterals()));
+    }
+    residualFilter =
+        residuals.isEmpty()
+            ? null
+            : InterruptibleFunctions.COMPILER.compileFilter(
+                Expressions.createConjunction(residuals)
+                    .replaceColumns(
+                        column -> new Expr.ColumnReference(keys.indexOf(column), column.type())),
+                view.getBuildTypes());
+  }
+
+  static ViewReader forMeasures(
+      RowSource source, FilterSplit filter, List<Expr> groups, List<Measure> measures) {
+    return new ViewReader(source, filter, groups, measures, List.of(), null);
+  }
+
+  /** The view's trailing keys are {@code rowColumns}. */
+  static ViewReader forFirstRows(
+      RowSource source,
+      FilterSplit filter,
+      List<Expr> groups,
+      List<Expr> rowColumns,
+      Truncation truncation) {
+    return new ViewReader(source, filter, groups, Truncation.MEASURES, rowColumns, truncation);
+  }
+
+  IncrementalView getView() {
+    return view;
+  }
+
+  List<Integer> getGroupKeys() {
+    return groupKeys;
+  }
+
+  boolean hasResidualFilter() {
+    return residualFilter != null;
+  }
+
+  /** Returns whether the selected rows of one run all differ in {@code keys}. */
+  boolean isUniqueBy(List<Integer> keys) {
+    BitSet fixedKeys = toBitSet(keys);
+    for (KeyComparison comparison : comparisons) {
+      if (comparison.kind() == KeyComparison.Kind.EQUAL && comparison.literals().size() == 1) {
+        fixedKeys.set(comparison.keyIndex());
+      }
+    }
+    return fixedKeys.cardinality() == view.getLayout().getKeyCount();
+  }
+
+  /**
+   * Returns the rows that satisfy the comparisons, as ranges in which {@code keys} are constant.
+   */
+  RowRanges findRanges(SortedRun run, List<Integer> keys) {
+    return run.findRanges(comparisons, toBitSet(keys));
+  }
+
+  /** Applies the pulled-up conjuncts that {@link #findRanges} does not. */
+  Batch filterRows(Batch rows) {
+    return residualFilter == null ? rows : residualFilter.filter(rows);
+  }
+
+  private static BitSet toBitSet(List<Integer> indexes) {
+    BitSet bits = new BitSet();
+    indexes.forEach(bits::set);
+    return bits;
+  }
+}
