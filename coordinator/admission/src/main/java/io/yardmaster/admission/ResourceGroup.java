@@ -8,7 +8,7 @@ public enum ResourceGroup {
   LARGE_QUERIES,
   /** Queries that are certain to return many rows. */
   EXPORTS,
-  /** Scans that fill the result cache while no client waits for them. */
+  /** Scans that build maintained results. Its permits are the fragments that run at once. */
   CACHE_BUILDS,
   /** Queries that need much of {@link MemoryShare#QUERIES}, and so run one at a time. */
   MEMORY_INTENSIVE_QUERIES,

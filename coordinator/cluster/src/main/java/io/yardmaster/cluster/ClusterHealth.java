@@ -21,4 +21,7 @@ public interface ClusterHealth {
   JournalStatus getJournalStatus();
 
   Membership getMembership();
+
+  /** Has the master list {@code message} among its alerts, until the next call or a restart. */
+  void raiseAlert(String message);
 }

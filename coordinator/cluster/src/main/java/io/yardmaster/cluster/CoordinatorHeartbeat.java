@@ -9,6 +9,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.GetReplicasRequest;
@@ -42,6 +43,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final EventLoop loop;
   private volatile View view;
   private volatile boolean reachesDeadNodes;
+  private volatile String alert = "";
   private int probeCount;
 
   public CoordinatorHeartbeat(
@@ -99,12 +101,20 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     return journal.getMembership();
   }
 
+  @Override
+  public void raiseAlert(String message) {
+    alert = message;
+  }
+
   private void sendHeartbeat() {
     CoordinatorStatus.Builder request =
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
             .setReachesDeadNodes(reachesDeadNodes)
             .setServing(isServing.getAsBoolean());
+    if (metadata.getImage().supports(Feature.COORDINATOR_ALERTS)) {
+      request.setAlert(alert);
+    }
     digester.pollDigest().ifPresent(request::setDigest);
     channel
         .call(MasterMethods.HEARTBEAT, request.build(), TIMEOUT, TIMEOUT)

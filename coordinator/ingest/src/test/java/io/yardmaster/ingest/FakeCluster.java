@@ -148,6 +148,11 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   }
 
   @Override
+  public void raiseAlert(String message) {
+    throw new AssertionError(message);
+  }
+
+  @Override
   public Membership getMembership() {
     throw new UnsupportedOperationException();
   }

@@ -63,6 +63,12 @@ public enum Feature {
   /** The calls with which coordinators subscribe to, push and fetch changed rows. */
   DELTA_EXCHANGE(2),
 
+  /** The calls that copy entries of the result cache from peers. */
+  RESULT_CACHE_COPIES(2),
+
+  /** A coordinator's own alert in its heartbeats. */
+  COORDINATOR_ALERTS(2),
+
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2);
 

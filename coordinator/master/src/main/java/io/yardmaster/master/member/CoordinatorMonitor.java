@@ -65,6 +65,19 @@ public final class CoordinatorMonitor {
     if (status.hasDigest()) {
       compareDigest(status.getRpcAddress(), status.getDigest());
     }
+    String address = status.getRpcAddress();
+    if (status.getAlert().isEmpty()) {
+      term.clearAlert("coordinator " + address);
+    } else {
+      term.raiseAlert(
+          "coordinator " + address,
+          _ -> isMember(address),
+          "Coordinator %s: %s".formatted(address, status.getAlert()));
+    }
+  }
+
+  private boolean isMember(String address) {
+    return listStatuses().stream().anyMatch(member -> member.getRpcAddress().equals(address));
   }
 
   private void compareDigest(String address, MetadataDigest digest) {
@@ -75,7 +88,7 @@ public final class CoordinatorMonitor {
     } else if (digest.getJournalIndex() == ownDigest.getJournalIndex()) {
       term.raiseAlert(
           alertKey,
-          _ -> listStatuses().stream().anyMatch(member -> member.getRpcAddress().equals(address)),
+          _ -> isMember(address),
           "The metadata of coordinator %s differs from the master's at journalIndex=%d; compare MetadataDigest in SHOW FRONTENDS"
               .formatted(address, digest.getJournalIndex()));
     }
