@@ -11,10 +11,8 @@ import io.yardmaster.protocol.ReplicaInfo;
 /**
  * The rowsets of a pre-committed or committed transaction in one partition, before they are
  * visible.
- *
- * @param version 0 while the transaction is pre-committed
  */
-public record UnfinishedWrite(TransactionStatus transaction, long version) {
+public record UnfinishedWrite(TransactionStatus transaction, PartitionWrite write) {
   /** Returns the rowsets of all unfinished transactions of {@code image}, by partition id. */
   public static ListMultimap<Long, UnfinishedWrite> indexByPartition(MetadataImage image) {
     ListMultimap<Long, UnfinishedWrite> writes = ArrayListMultimap.create();
@@ -23,9 +21,7 @@ public record UnfinishedWrite(TransactionStatus transaction, long version) {
         continue;
       }
       for (PartitionWrite write : transaction.getStatus().getPartitionsList()) {
-        writes.put(
-            write.getPartitionId(),
-            new UnfinishedWrite(transaction.getStatus(), write.getVersion()));
+        writes.put(write.getPartitionId(), new UnfinishedWrite(transaction.getStatus(), write));
       }
     }
     return writes;
@@ -39,11 +35,21 @@ public record UnfinishedWrite(TransactionStatus transaction, long version) {
     return transaction.getState() == TransactionState.PRECOMMITTED;
   }
 
+  public boolean includesBucket(int bucket) {
+    return PartitionWrites.includesBucket(write, bucket);
+  }
+
+  /** Returns the version in a written bucket, or 0 while the transaction is pre-committed. */
+  public long getTabletVersion(int bucket) {
+    return PartitionWrites.getTabletVersion(write, bucket);
+  }
+
   /**
-   * Returns whether {@code replica} certainly lacks its rowset. A replica with a gap below {@code
-   * version} and rowsets above it may have published it.
+   * Returns whether a replica of a written bucket certainly lacks its rowset. A replica with a gap
+   * below the version and rowsets above it may have published it.
    */
-  public boolean isMissingFrom(ReplicaInfo replica) {
+  public boolean isMissingFrom(int bucket, ReplicaInfo replica) {
+    long version = getTabletVersion(bucket);
     boolean mayBePublished =
         !isPrecommitted()
             && replica.getMaxVersion() >= version

@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
@@ -200,6 +201,11 @@ public final class CommandExecutor {
       replicaCount += (long) bucketCount * definition.getReplicationFactor();
     }
     limits.checkStatementSize(replicaCount);
-    return placer.placePartitions(table, bucketCounts);
+    boolean hasTabletCounters =
+        term.getSetting(MasterSettings.TABLET_VERSION_COUNTERS)
+            && term.getImage().allowsTabletCounters();
+    return placer.placePartitions(table, bucketCounts).stream()
+        .map(placement -> placement.toBuilder().setTabletCounters(hasTabletCounters).build())
+        .toList();
   }
 }

@@ -4,10 +4,12 @@ import com.google.common.collect.Iterators;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.AbortTransactionsRequest;
 import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.protocol.PublishVersionsRequest;
 import io.yardmaster.protocol.ReplicaDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -49,22 +51,34 @@ public final class NodeCommands {
       Partition partition, int bucket, long replicaId, Schema schema) {
     return ReplicaDefinition.newBuilder()
         .setTableId(partition.tableId())
-        .setPartitionId(partition.id())
+        .setPartitionId(partition.getStoragePartitionId(bucket))
         .setTabletId(partition.layout().getTabletId(bucket))
         .setReplicaId(replicaId)
         .setSchema(schema)
         .build();
   }
 
-  /** Returns the publish order of a committed transaction. */
-  public static TransactionVersions toVersions(TransactionStatus transaction) {
+  /** Returns the versions of a committed transaction that concern the replicas on one node. */
+  public static TransactionVersions toVersions(
+      MetadataImage image, TransactionStatus transaction, long nodeId) {
     TransactionVersions.Builder versions =
         TransactionVersions.newBuilder().setTxnId(transaction.getTxnId());
+    long previousId = 0;
     for (PartitionWrite write : transaction.getPartitionsList()) {
-      versions
-          .addPartitionsBuilder()
-          .setPartitionId(write.getPartitionId())
-          .setVersion(write.getVersion());
+      Partition partition = image.partitions().get(write.getPartitionId());
+      if (partition == null) {
+        continue;
+      }
+      for (int bucket : partition.listWrittenBuckets(write)) {
+        long storagePartitionId = partition.getStoragePartitionId(bucket);
+        if (storagePartitionId != previousId && partition.layout().findSlot(bucket, nodeId) >= 0) {
+          versions.addPartitions(
+              PartitionVersion.newBuilder()
+                  .setPartitionId(storagePartitionId)
+                  .setVersion(PartitionWrites.getTabletVersion(write, bucket)));
+          previousId = storagePartitionId;
+        }
+      }
     }
     return versions.build();
   }
@@ -83,7 +97,8 @@ public final class NodeCommands {
         .addCommand(
             Iterators.filter(
                 replicas.iterator(),
-                replica -> term.getImage().partitions().containsKey(replica.getPartitionId())),
+                replica ->
+                    term.getImage().findPartitionByStorageId(replica.getPartitionId()) != null),
             (request, batch) -> request.getCreateReplicasBuilder().addAllReplicas(batch),
             callback);
   }
@@ -119,15 +134,18 @@ public final class NodeCommands {
     term.callNode(term.newRequest(nodeId).setGetReplicas(request), TIMEOUT, callback);
   }
 
-  /** Lets a node compact up to the visible version. No load waits for it, so limits are batched. */
-  public void raiseCompactionLimit(long nodeId, Partition partition) {
+  /**
+   * Lets a node compact a tablet up to its visible version. No load waits for it, so limits are
+   * batched.
+   */
+  public void raiseCompactionLimit(long nodeId, Partition partition, int bucket) {
     Long2LongMap limits = unsentLimitsByNode.get(nodeId);
     if (limits == null) {
       limits = new Long2LongOpenHashMap();
       unsentLimitsByNode.put(nodeId, limits);
       term.schedule(COMPACTION_LIMIT_DELAY, () -> sendCompactionLimits(nodeId));
     }
-    limits.put(partition.id(), partition.visibleVersion());
+    limits.put(partition.getStoragePartitionId(bucket), partition.getVisibleTabletVersion(bucket));
   }
 
   private void sendCompactionLimits(long nodeId) {

@@ -41,7 +41,7 @@ final class DivergenceTracker {
     for (Replica replica : tablet.replicas()) {
       long maxVersion = observation.getMaxVersion(replica);
       // A replica that was quarantined for another cause is removed without an operator.
-      if (maxVersion > partition.committedVersion()
+      if (maxVersion > partition.getCommittedTabletVersion(observation.bucket())
           && (replica.state() != ReplicaState.QUARANTINED || isDiverged(partition.id(), replica))) {
         recordDivergence(
             DivergedReplica.newBuilder()

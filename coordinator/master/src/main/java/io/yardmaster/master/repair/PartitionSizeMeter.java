@@ -30,7 +30,8 @@ final class PartitionSizeMeter {
 
     /** Returns whether every tablet is counted now. */
     boolean addTablet(int bucket, ReplicaInfo replica) {
-      if (replica.getContiguousVersion() >= start.visibleVersion() && !countedBuckets.get(bucket)) {
+      if (replica.getContiguousVersion() >= start.getVisibleTabletVersion(bucket)
+          && !countedBuckets.get(bucket)) {
         countedBuckets.set(bucket);
         rowCount += replica.getRowCount();
         sizeBytes += replica.getSizeBytes();
@@ -66,7 +67,7 @@ final class PartitionSizeMeter {
     }
     PartitionSizes.Builder changedSizes = PartitionSizes.newBuilder();
     for (ReplicaInfo replica : replicas) {
-      Partition partition = image.partitions().get(replica.getPartitionId());
+      Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
       if (partition != null) {
         addReplica(partition, replica)
             .filter(size -> !partition.statistics().withSize(size).equals(partition.statistics()))
@@ -81,7 +82,7 @@ final class PartitionSizeMeter {
     if (bucket < 0
         || !isFirstVoter(partition.layout(), bucket, replica)
         || replica.getCorrupt()
-        || replica.getMaxVersion() > partition.visibleVersion()) {
+        || replica.getMaxVersion() > partition.getVisibleTabletVersion(bucket)) {
       return Optional.empty();
     }
     Measurement measurement =

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * @param targetVersion what voting replicas must reach. It is fixed for one repair, which would
  *     otherwise chase the publishes in flight for ever.
  * @param divergedReplicas those that were ever seen with a version that the journal never committed
- * @param unfinishedWrites those into {@code partition}
+ * @param unfinishedWrites those into {@code tablet}
  */
 record RepairPlanner(
     History history,
@@ -150,7 +150,7 @@ record RepairPlanner(
                     !divergedReplicas.contains(voter)
                         && observation.getContiguousVersion(voter) >= getObservedVisibleVersion())
             .count();
-    int majority = partition.layout().getMajority(partition.layout().findBucket(tablet.id()));
+    int majority = partition.layout().getMajority(observation.bucket());
     List<Replica> writable =
         divergedReplicas.stream()
             .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
@@ -168,8 +168,7 @@ record RepairPlanner(
    */
   private boolean awaitsOperator(Replica replica) {
     return divergedReplicas.contains(replica)
-        && (mayReturn(replica)
-            || observation.getMaxVersion(replica) > partition.committedVersion());
+        && (mayReturn(replica) || observation.getMaxVersion(replica) > getCommittedVersion());
   }
 
   /** Publishing and cloning spread the empty rowset, like any other. */
@@ -182,7 +181,10 @@ record RepairPlanner(
       }
       Optional<Replica> destination =
           streamWritableReplicas()
-              .filter(replica -> observation.getContiguousVersion(replica) == write.version() - 1)
+              .filter(
+                  replica ->
+                      observation.getContiguousVersion(replica)
+                          == write.getTabletVersion(observation.bucket()) - 1)
               .findFirst();
       if (destination.isPresent()) {
         return streamWritableReplicas()
@@ -218,7 +220,7 @@ record RepairPlanner(
     if (!observation.isMissing(replica)) {
       return Optional.empty();
     }
-    if (replica.isVoting() && partition.committedVersion() > Partition.INITIAL_VERSION) {
+    if (replica.isVoting() && getCommittedVersion() > Partition.INITIAL_VERSION) {
       return Optional.of(new Demote(replica));
     }
     Optional<ReplicaInfo> replicaOnNode = observation.findReplicaOnNode(replica);
@@ -244,14 +246,15 @@ record RepairPlanner(
                     status.getState() == TransactionState.COMMITTED
                         || (status.getState() == TransactionState.VISIBLE
                             && !status.getLostRowsDiscarded()))
-            .map(NodeCommands::toVersions)
+            .map(status -> NodeCommands.toVersions(history.image(), status, replica.nodeId()))
             // Later versions are in flight, and there is always one under continuous load.
             .filter(
                 order ->
                     order.getPartitionsList().stream()
                         .anyMatch(
                             item ->
-                                item.getPartitionId() == partition.id()
+                                item.getPartitionId()
+                                        == partition.getStoragePartitionId(observation.bucket())
                                     && item.getVersion() <= targetVersion))
             .toList();
     return transactions.isEmpty()
@@ -352,7 +355,14 @@ record RepairPlanner(
   }
 
   private long getObservedVisibleVersion() {
-    return observation.image().getPartition(partition.id()).visibleVersion();
+    return observation
+        .image()
+        .getPartition(partition.id())
+        .getVisibleTabletVersion(observation.bucket());
+  }
+
+  private long getCommittedVersion() {
+    return partition.getCommittedTabletVersion(observation.bucket());
   }
 
   private List<Replica> listReplicas(ReplicaState state) {

@@ -46,7 +46,7 @@ public final class RepairScheduler {
   private static final int TABLETS_PER_TASK = 256;
 
   private enum Priority {
-    /** Loads wait for the partition, or the tablet has no live majority. */
+    /** Loads wait for the tablet, or it has no live majority. */
     BLOCKED,
     /** One more failure would cost the tablet its majority. */
     AT_RISK,
@@ -204,7 +204,8 @@ public final class RepairScheduler {
             .filter(voter -> context.nodes().isAlive(voter.nodeId()))
             .count();
     if (liveCount < layout.getMajority(bucket)
-        || partition.committedVersion() > partition.visibleVersion()) {
+        || partition.getCommittedTabletVersion(bucket)
+            > partition.getVisibleTabletVersion(bucket)) {
       return Priority.BLOCKED;
     }
     return liveCount == layout.getMajority(bucket) ? Priority.AT_RISK : Priority.NORMAL;

@@ -28,7 +28,7 @@ final class ReportComparator {
     ReportDifferences differences = new ReportDifferences();
     LongSet matchedReplicaIds = new LongOpenHashSet(replicas.size());
     for (ReplicaInfo replica : replicas) {
-      Partition partition = image.partitions().get(replica.getPartitionId());
+      Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
       int bucket = partition == null ? -1 : findBucket(partition.layout(), nodeId, replica);
       if (partition == null || bucket < 0) {
         differences.unplacedReplicas().add(replica);

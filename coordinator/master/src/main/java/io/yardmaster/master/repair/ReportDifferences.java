@@ -15,28 +15,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param suspectTablets by tablet id: placed on the node, but missing, corrupt, behind or ahead
  * @param unplacedReplicas on the node, but not placed there
- * @param uncompactablePartitionIds whose compaction limit is below the visible version
+ * @param uncompactableTablets whose compaction limit is below the visible version
  */
 record ReportDifferences(
     Map<Long, TabletKey> suspectTablets,
     List<ReplicaInfo> unplacedReplicas,
     LongSet stagedTxnIds,
-    LongSet uncompactablePartitionIds) {
+    List<TabletKey> uncompactableTablets) {
 
   ReportDifferences() {
-    this(new LinkedHashMap<>(), new ArrayList<>(), new LongOpenHashSet(), new LongOpenHashSet());
+    this(new LinkedHashMap<>(), new ArrayList<>(), new LongOpenHashSet(), new ArrayList<>());
   }
 
-  static boolean isSuspect(Partition partition, @Nullable ReplicaInfo replica) {
+  static boolean isSuspect(Partition partition, int bucket, @Nullable ReplicaInfo replica) {
     return replica == null
         || replica.getCorrupt()
-        || replica.getContiguousVersion() < partition.visibleVersion()
-        || replica.getMaxVersion() > partition.committedVersion();
+        || replica.getContiguousVersion() < partition.getVisibleTabletVersion(bucket)
+        || replica.getMaxVersion() > partition.getCommittedTabletVersion(bucket);
   }
 
   /** Adds the differences of a placed replica, which is null if the node lacks it. */
   void compareReplica(Partition partition, int bucket, @Nullable ReplicaInfo replica) {
-    if (partition.created() && isSuspect(partition, replica)) {
+    if (partition.created() && isSuspect(partition, bucket, replica)) {
       suspectTablets.put(
           partition.layout().getTabletId(bucket), new TabletKey(partition.id(), bucket));
     }
@@ -45,8 +45,8 @@ record ReportDifferences(
         stagedTxnIds.add(replica.getStagedTxnIds(index));
       }
       if (replica.getRowsetCount() > 1
-          && replica.getCompactionLimit() < partition.visibleVersion()) {
-        uncompactablePartitionIds.add(partition.id());
+          && replica.getCompactionLimit() < partition.getVisibleTabletVersion(bucket)) {
+        uncompactableTablets.add(new TabletKey(partition.id(), bucket));
       }
     }
   }

@@ -143,10 +143,10 @@ public final class ReportReconciler {
     dropRetiredReplicas(nodeId, differences.unplacedReplicas());
     finishStagedTransactions(nodeId, differences.stagedTxnIds());
     confirmSuspects(nodeId, differences.suspectTablets());
-    for (long partitionId : differences.uncompactablePartitionIds()) {
-      Partition partition = term.getImage().partitions().get(partitionId);
+    for (TabletKey tablet : differences.uncompactableTablets()) {
+      Partition partition = term.getImage().partitions().get(tablet.partitionId());
       if (partition != null) {
-        nodeCommands.raiseCompactionLimit(nodeId, partition);
+        nodeCommands.raiseCompactionLimit(nodeId, partition, tablet.bucket());
       }
     }
   }
@@ -192,7 +192,7 @@ public final class ReportReconciler {
       // An imported transaction has no versions on record, so repair clones its rows instead.
       // A discarded rowset that reappears must not differ from the empty one that replaced it.
       if (isVisible && status.getPartitionsCount() > 0 && !status.getLostRowsDiscarded()) {
-        missedPublishes.add(NodeCommands.toVersions(status));
+        missedPublishes.add(NodeCommands.toVersions(history.image(), status, nodeId));
       } else if (isVisible
           || status.getState() == TransactionState.ABORTED
           || (status.getState() == TransactionState.UNKNOWN
@@ -221,9 +221,11 @@ public final class ReportReconciler {
         GetReplicasRequest.newBuilder().addAllTabletIds(suspects.keySet()),
         reply -> {
           for (ReplicaInfo replica : reply.getGetReplicas().getReplicasList()) {
-            if (image.isPlaced(replica)
+            TabletKey tablet = suspects.get(replica.getTabletId());
+            if (tablet != null
+                && image.isPlaced(replica)
                 && !ReportDifferences.isSuspect(
-                    image.getPartition(replica.getPartitionId()), replica)) {
+                    image.getPartition(tablet.partitionId()), tablet.bucket(), replica)) {
               suspects.remove(replica.getTabletId());
             }
           }

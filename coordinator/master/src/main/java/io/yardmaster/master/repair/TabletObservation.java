@@ -14,7 +14,8 @@ import java.util.Optional;
  * @param responses by node id, for the nodes that answered: the node's replica of the tablet, if
  *     any
  */
-record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> responses) {
+record TabletObservation(
+    MetadataImage image, int bucket, Map<Long, Optional<ReplicaInfo>> responses) {
   /** Returns the state of {@code replica}, if its node answered and holds it. */
   Optional<ReplicaInfo> findInfo(Replica replica) {
     return findReplicaOnNode(replica).filter(info -> info.getReplicaId() == replica.id());
@@ -31,7 +32,7 @@ record TabletObservation(MetadataImage image, Map<Long, Optional<ReplicaInfo>> r
 
   /** Returns whether {@code replica} was observed, and may hold its rowset of {@code write}. */
   boolean hasRowset(Replica replica, UnfinishedWrite write) {
-    return findInfo(replica).filter(info -> !write.isMissingFrom(info)).isPresent();
+    return findInfo(replica).filter(info -> !write.isMissingFrom(bucket, info)).isPresent();
   }
 
   /** Returns 0 for a replica that is unobserved or missing. */

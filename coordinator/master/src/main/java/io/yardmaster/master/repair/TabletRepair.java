@@ -115,10 +115,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
       return;
     }
     if (targetVersion == 0) {
-      targetVersion = partition.committedVersion();
+      targetVersion = partition.getCommittedTabletVersion(key.bucket());
     }
     Tablet tablet = partition.layout().getTablet(key.bucket());
-    TabletObservation observation = new TabletObservation(term.getImage(), new HashMap<>());
+    TabletObservation observation =
+        new TabletObservation(term.getImage(), key.bucket(), new HashMap<>());
     Set<Long> pendingNodeIds =
         tablet.replicas().stream()
             .map(Replica::nodeId)
@@ -200,7 +201,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
             observation,
             targetVersion,
             context.divergence().listDivergedReplicas(partition.id(), tablet),
-            UnfinishedWrite.indexByPartition(term.getImage()).get(partition.id()),
+            UnfinishedWrite.indexByPartition(term.getImage()).get(partition.id()).stream()
+                .filter(write -> write.includesBucket(key.bucket()))
+                .toList(),
             this);
     RepairStep step = strategy.apply(planner);
     logger.debug("tabletId={}: {}", tablet.id(), step);
@@ -352,7 +355,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
                     reply -> {
                       cloneDestinationId = 0;
                       context.cloneLimiter().release(sourceNodeId, destinationNodeId);
-                      context.nodeCommands().raiseCompactionLimit(destinationNodeId, partition);
+                      context
+                          .nodeCommands()
+                          .raiseCompactionLimit(destinationNodeId, partition, key.bucket());
                       continueAfterReply(destinationNodeId, reply);
                     }));
   }
@@ -410,7 +415,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                   planner.tablet().id(),
                   partition.definition().getName(),
                   term.getImage().getTableOf(partition).name(),
-                  partition.visibleVersion()));
+                  partition.getVisibleTabletVersion(key.bucket())));
     }
   }
 }

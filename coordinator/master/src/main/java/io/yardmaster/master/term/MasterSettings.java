@@ -44,6 +44,17 @@ public final class MasterSettings {
           8,
           1,
           "Number of consecutive partitions after which a table uses the same nodes again. It bounds the nodes that a scan of many partitions calls.");
+
+  /**
+   * Saves the empty rowsets of small loads. Off until the fault tests cover it; see
+   * journal/tablet-counters.md.
+   */
+  public static final Setting<Boolean> TABLET_VERSION_COUNTERS =
+      Setting.ofBoolean(
+          "tablet_version_counters",
+          false,
+          "Gives each tablet of a new partition its own version counter, so that a load writes only to the tablets that get rows. It needs feature level 2 and, on an adopted tier, a final cut-over.");
+
   public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
       Setting.ofInt(
           "disk_high_watermark_percent",
@@ -99,6 +110,7 @@ public final class MasterSettings {
           MAX_CONCURRENT_MOVES,
           PLACEMENT_GROUP_SIZE,
           PLACEMENT_PERIOD,
+          TABLET_VERSION_COUNTERS,
           DISK_HIGH_WATERMARK_PERCENT,
           RECYCLE_BIN_RETENTION,
           MAX_REPLICAS_PER_NODE,

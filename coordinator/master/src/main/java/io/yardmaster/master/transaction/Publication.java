@@ -1,12 +1,11 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import io.yardmaster.protocol.TransactionVersions;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -29,7 +28,7 @@ final class Publication {
   }
 
   final TransactionStatus transaction;
-  final TransactionVersions order;
+
   final long observedJournalIndex;
   final long startNanos;
 
@@ -48,7 +47,7 @@ final class Publication {
   Publication(TransactionStatus transaction, Term term) {
     this.transaction = transaction;
     this.term = term;
-    order = NodeCommands.toVersions(transaction);
+
     observedJournalIndex = term.getImage().journalIndex();
     startNanos = term.nanoTime();
   }
@@ -61,9 +60,11 @@ final class Publication {
         continue;
       }
       TabletLayout layout = partition.layout();
-      for (int slot = 0; slot < layout.getSlotCount(); slot++) {
-        if (layout.getNodeId(slot) == nodeId
-            && contiguousVersions.get(layout.getReplicaId(slot)) >= write.getVersion()) {
+      for (int bucket : partition.listWrittenBuckets(write)) {
+        int slot = layout.findSlot(bucket, nodeId);
+        if (slot >= 0
+            && contiguousVersions.get(layout.getReplicaId(slot))
+                >= PartitionWrites.getTabletVersion(write, bucket)) {
           confirmedReplicaIds.add(layout.getReplicaId(slot));
         }
       }
@@ -73,12 +74,15 @@ final class Publication {
   /** Returns whether a majority of each tablet's voting replicas holds its version (S6). */
   boolean hasMajorities() {
     for (; partitionCursor < transaction.getPartitionsCount(); partitionCursor++) {
-      Partition partition = findPartition(transaction.getPartitions(partitionCursor));
+      PartitionWrite write = transaction.getPartitions(partitionCursor);
+      Partition partition = findPartition(write);
       if (partition != null) {
         TabletLayout layout = partition.layout();
-        for (; bucketCursor < layout.getBucketCount(); bucketCursor++) {
+        int[] buckets = partition.listWrittenBuckets(write);
+        for (; bucketCursor < buckets.length; bucketCursor++) {
           if (!layout.hasMajority(
-              bucketCursor, slot -> confirmedReplicaIds.contains(layout.getReplicaId(slot)))) {
+              buckets[bucketCursor],
+              slot -> confirmedReplicaIds.contains(layout.getReplicaId(slot)))) {
             return false;
           }
         }
@@ -95,7 +99,7 @@ final class Publication {
         continue;
       }
       TabletLayout layout = partition.layout();
-      for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      for (int bucket : partition.listWrittenBuckets(write)) {
         for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
           if (layout.isWritable(slot) && !confirmedReplicaIds.contains(layout.getReplicaId(slot))) {
             visitor.visitReplica(partition, bucket, slot);

@@ -79,7 +79,10 @@ final class PublishSender {
     outbox.requestsInFlight++;
     nodeCommands.publishVersions(
         outbox.nodeId,
-        Lists.transform(batch, publication -> publication.order),
+        Lists.transform(
+            batch,
+            publication ->
+                NodeCommands.toVersions(term.getImage(), publication.transaction, outbox.nodeId)),
         reply -> {
           outbox.requestsInFlight--;
           flushOutbox(outbox);

@@ -8,7 +8,8 @@ import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publication.Phase;
-import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -199,14 +200,11 @@ public final class Publisher {
     publication.phase = Phase.VISIBLE;
     waiters.notifyVisible(transaction.getTxnId());
     publishTimer.record(term.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
-    for (PartitionWrite write : transaction.getPartitionsList()) {
-      Partition partition = publication.findPartition(write);
-      if (partition == null) {
-        continue;
-      }
-      compaction.countPublishedRowsets(partition.layout().getSlotCount());
-      for (int slot = 0; slot < partition.layout().getSlotCount(); slot++) {
-        nodeCommands.raiseCompactionLimit(partition.layout().getNodeId(slot), partition);
+    for (WrittenTablet written : WrittenTablet.listTablets(term.getImage(), transaction)) {
+      List<Replica> replicas = written.tablet().replicas();
+      compaction.countPublishedRowsets(replicas.size());
+      for (Replica replica : replicas) {
+        nodeCommands.raiseCompactionLimit(replica.nodeId(), written.partition(), written.bucket());
       }
     }
   }

@@ -7,6 +7,7 @@ import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
@@ -254,9 +255,9 @@ public final class TransactionManager {
   /** A commit lists only the nodes that had answered, so the layouts supply the slower ones. */
   private void discardRowsets(TransactionStatus status, List<Long> writtenNodeIds) {
     LongSet nodeIds = new LongOpenHashSet(writtenNodeIds);
-    new Publication(status, term)
-        .forEachUnconfirmedReplica(
-            (partition, _, slot) -> nodeIds.add(partition.layout().getNodeId(slot)));
+    for (WrittenTablet written : WrittenTablet.listTablets(term.getImage(), status)) {
+      written.tablet().replicas().forEach(replica -> nodeIds.add(replica.nodeId()));
+    }
     nodeIds.forEach(nodeId -> nodeCommands.abortTransactions(nodeId, List.of(status.getTxnId())));
   }
 

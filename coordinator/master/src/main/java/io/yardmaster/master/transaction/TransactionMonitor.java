@@ -10,10 +10,9 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.TransactionObservation.TabletCopies;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -23,15 +22,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Checks that the nodes still hold the rowsets of unfinished transactions. Staged rowsets cannot be
@@ -98,15 +93,15 @@ public final class TransactionMonitor {
     MetadataImage image = term.getImage();
     StagedAcknowledgments acknowledgments =
         new StagedAcknowledgments(transaction.getStaged(), image.nodes());
-    return streamLayouts(List.of(transaction.getStatus()))
+    return WrittenTablet.listTablets(image, transaction.getStatus()).stream()
         .allMatch(
-            layout -> {
-              IntPredicate hasLiveCopy =
+            written -> {
+              TabletLayout layout = written.layout();
+              return layout.hasMajority(
+                  written.bucket(),
                   slot ->
                       acknowledgments.isStaged(layout, slot)
-                          && nodes.isAlive(layout.getNodeId(slot));
-              return IntStream.range(0, layout.getBucketCount())
-                  .allMatch(bucket -> layout.hasMajority(bucket, hasLiveCopy));
+                          && nodes.isAlive(layout.getNodeId(slot)));
             });
   }
 
@@ -217,8 +212,10 @@ public final class TransactionMonitor {
       Predicate<TransactionObservation> isSufficient,
       Consumer<TransactionObservation> callback) {
     ListMultimap<Long, Long> tabletIdsByNode = ArrayListMultimap.create();
-    streamLayouts(transactions)
-        .flatMap(layout -> layout.getTablets().stream())
+    transactions.stream()
+        .flatMap(status -> WrittenTablet.listTablets(term.getImage(), status).stream())
+        .map(WrittenTablet::tablet)
+        .distinct()
         .forEach(
             tablet ->
                 tablet
@@ -253,15 +250,5 @@ public final class TransactionMonitor {
             }
           });
     }
-  }
-
-  private Stream<TabletLayout> streamLayouts(List<TransactionStatus> transactions) {
-    return transactions.stream()
-        .flatMap(transaction -> transaction.getPartitionsList().stream())
-        .map(PartitionWrite::getPartitionId)
-        .distinct()
-        .map(term.getImage().partitions()::get)
-        .filter(Objects::nonNull)
-        .map(Partition::layout);
   }
 }

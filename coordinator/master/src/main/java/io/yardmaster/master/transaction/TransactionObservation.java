@@ -39,15 +39,15 @@ record TransactionObservation(
     }
   }
 
-  /** Counts lazily, for each tablet of the transaction's partitions that have not been purged. */
+  /** Counts lazily, for each written tablet whose partition has not been purged. */
   Stream<TabletCopies> countCopies(TransactionStatus transaction) {
     return transaction.getPartitionsList().stream()
         .filter(write -> image.partitions().containsKey(write.getPartitionId()))
         .flatMap(
             write -> {
               Partition partition = image.getPartition(write.getPartitionId());
-              UnfinishedWrite unfinished = new UnfinishedWrite(transaction, write.getVersion());
-              return IntStream.range(0, partition.layout().getBucketCount())
+              UnfinishedWrite unfinished = new UnfinishedWrite(transaction, write);
+              return IntStream.of(partition.listWrittenBuckets(write))
                   .mapToObj(bucket -> countTabletCopies(unfinished, partition, bucket));
             });
   }
@@ -78,7 +78,7 @@ record TransactionObservation(
       ReplicaInfo replica = replicasById.get(layout.getReplicaId(slot));
       if (unobservedNodeIds.contains(layout.getNodeId(slot))) {
         unobservedIds.add(layout.getNodeId(slot));
-      } else if (replica == null || write.isMissingFrom(replica)) {
+      } else if (replica == null || write.isMissingFrom(bucket, replica)) {
         missingCount++;
       } else {
         copyCount++;

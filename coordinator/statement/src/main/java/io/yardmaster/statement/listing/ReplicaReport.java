@@ -121,8 +121,11 @@ record ReplicaReport(
       return "BAD";
     }
     List<UnfinishedWrite> missingWrites =
-        unfinishedWrites.stream().filter(write -> write.isMissingFrom(info.get())).toList();
-    if (info.get().getContiguousVersion() < placement.partition().visibleVersion()
+        unfinishedWrites.stream()
+            .filter(write -> write.includesBucket(placement.bucket()))
+            .filter(write -> write.isMissingFrom(placement.bucket(), info.get()))
+            .toList();
+    if (info.get().getContiguousVersion() < placement.visibleVersion()
         || !missingWrites.stream().allMatch(UnfinishedWrite::isPrecommitted)) {
       return "VERSION_ERROR";
     }

@@ -13,6 +13,7 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Everything that each node process has said that it holds, whether or not the reply arrived. A
@@ -21,6 +22,7 @@ import java.util.Map;
 final class NodeEvidence {
   private final Map<Holder, Long> highestVersions = new HashMap<>();
   private final SetMultimap<Holder, Long> stagedTxnIds = HashMultimap.create();
+  private final SetMultimap<Long, Long> tabletIdsByTxnId = HashMultimap.create();
 
   private record Holder(ByteString incarnationId, long replicaId) {
     static Holder of(MetadataImage image, Replica replica) {
@@ -32,6 +34,7 @@ final class NodeEvidence {
     ByteString incarnationId = reply.getIncarnationId();
     for (int index = 0; index < reply.getWriteRows().getResultsCount(); index++) {
       WriteItem item = request.getWriteRows().getItems(index);
+      tabletIdsByTxnId.put(request.getWriteRows().getTxnId(), item.getTabletId());
       if (item.getLast() && reply.getWriteRows().getResults(index).getStatus() == Status.OK) {
         stagedTxnIds.put(
             new Holder(incarnationId, item.getReplicaId()), request.getWriteRows().getTxnId());
@@ -53,6 +56,10 @@ final class NodeEvidence {
             new Holder(incarnationId, info.getReplicaId()), info.getContiguousVersion(), Math::max);
       }
     }
+  }
+
+  Set<Long> getWrittenTabletIds(long txnId) {
+    return tabletIdsByTxnId.get(txnId);
   }
 
   boolean hasVersion(MetadataImage image, Replica replica, long version) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -22,7 +23,9 @@ import io.yardmaster.simulator.journal.JournalModel;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Sees every committed entry, every request to a node and every reply.
@@ -140,14 +143,18 @@ public final class SafetyChecker {
 
   private void checkPublish(TransactionVersions order) {
     TransactionStatus decision = journal.getDecision(order.getTxnId());
+    List<WrittenTablet> tablets = WrittenTablet.listTablets(journal.getImage(), decision);
     for (PartitionVersion item : order.getPartitionsList()) {
+      boolean isPurged = journal.getImage().findPartitionByStorageId(item.getPartitionId()) == null;
       scheduler.checkRule(
           decision.getState() == TransactionState.COMMITTED
-              && decision.getPartitionsList().stream()
-                  .anyMatch(
-                      write ->
-                          write.getPartitionId() == item.getPartitionId()
-                              && write.getVersion() == item.getVersion()),
+              && (isPurged
+                  || tablets.stream()
+                      .anyMatch(
+                          written ->
+                              written.partition().getStoragePartitionId(written.bucket())
+                                      == item.getPartitionId()
+                                  && written.version() == item.getVersion())),
           Rule.S2,
           "The journal has not committed the published %s",
           order);
@@ -167,9 +174,14 @@ public final class SafetyChecker {
   }
 
   private void checkCompactionLimit(PartitionVersion limit) {
-    Partition partition = journal.getImage().partitions().get(limit.getPartitionId());
+    Partition partition = journal.getImage().findPartitionByStorageId(limit.getPartitionId());
     scheduler.checkRule(
-        partition == null || limit.getVersion() <= partition.visibleVersion(),
+        partition == null
+            || IntStream.range(0, partition.layout().getBucketCount())
+                .anyMatch(
+                    bucket ->
+                        partition.getStoragePartitionId(bucket) == limit.getPartitionId()
+                            && limit.getVersion() <= partition.getVisibleTabletVersion(bucket)),
         Rule.S2,
         "The compaction limit %s is not visible",
         limit);
