@@ -10,7 +10,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.engine.vector.Vector;
-import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
@@ -57,9 +56,19 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
   private final long rowsPerTablet;
   private final SortedMap<Integer, TabletPlan> plansByBucket = new TreeMap<>();
 
-  /** {@code columns} start with the key columns, which are those of the distinct {@code keys}. */
+  /**
+   * Plans the read of the distinct {@code keys}.
+   *
+   * @param rowCount about how many rows the partition stores
+   * @param columns start with the key columns
+   */
   KeySeekPlan(
-      Table table, Partition partition, List<Column> columns, Batch keys, int minPrefixLength) {
+      Table table,
+      int bucketCount,
+      long rowCount,
+      List<Column> columns,
+      Batch keys,
+      int minPrefixLength) {
     List<Column> keyColumns = KeyImages.getKeyColumns(table);
     List<Integer> distributionIndexes =
         table.definition().getDistribution().getColumnIdsList().stream()
@@ -70,11 +79,10 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
         "tableId=%s is not distributed by key columns",
         table.id());
 
-    int bucketCount = partition.layout().getBucketCount();
     this.columns = columns;
     keyTypes = ColumnRows.getTypes(keyColumns);
     keyCount = keys.getRowCount();
-    rowsPerTablet = partition.rowCount() / bucketCount;
+    rowsPerTablet = rowCount / bucketCount;
     // Users choose distribution columns with many distinct values.
     prefixLength = Math.max(minPrefixLength, Collections.max(distributionIndexes) + 1);
 

@@ -65,7 +65,12 @@ final class NodeReader {
           Partition before = writes.getFirst().change().before();
           KeySeekPlan plan =
               new KeySeekPlan(
-                  table, before, images.getColumns(), images.getKeys(), hints.getMinPrefixLength());
+                  table,
+                  before.layout().getBucketCount(),
+                  before.rowCount(),
+                  images.getColumns(),
+                  images.getKeys(),
+                  hints.getMinPrefixLength());
           CompletableFuture<Batch> beforeRows = readKeys(before, plan, hints);
           Executor executor = context.getRowExecutor(writtenBytes);
           return RowFolder.canFold(table)

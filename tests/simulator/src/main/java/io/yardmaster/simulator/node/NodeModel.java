@@ -3,12 +3,10 @@ package io.yardmaster.simulator.node;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.yardmaster.protocol.CloneReplicaRequest;
-import io.yardmaster.protocol.FragmentReply;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.HeartbeatReply;
 import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.NodeInfoOrBuilder;
-import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.protocol.PublishVersionsReply;
 import io.yardmaster.protocol.PublishVersionsRequest;
@@ -18,7 +16,6 @@ import io.yardmaster.protocol.ReplicaKey;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
-import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
 import io.yardmaster.protocol.WriteItem;
@@ -210,7 +207,7 @@ public final class NodeModel {
       case GET_COUNTERS ->
           reply.getGetCountersBuilder().setCompactedRowsetCount(compactedRowsetCount);
       case EXECUTE_FRAGMENT ->
-          scanReplicas(request.getExecuteFragment().getPlan().getScanReplicas(0), reply);
+          FragmentModel.executePlan(this, request.getExecuteFragment().getPlan(), reply);
       case CANCEL_QUERY -> {} // A scan ends with its first page.
       default ->
           throw new UnsupportedOperationException("The node model lacks " + request.getBodyCase());
@@ -276,35 +273,6 @@ public final class NodeModel {
     }
     if (firstRefusal != null) {
       reply.addResults(replica.toResult(firstRefusal));
-    }
-  }
-
-  /** Q2, for a plan that is one Scan of all columns. */
-  private void scanReplicas(ScanReplicas scan, Reply.Builder reply) {
-    FragmentReply.Builder fragment = reply.getExecuteFragmentBuilder();
-    Page.Builder page = Page.newBuilder().setLast(true);
-    for (int index = 0; index < scan.getTabletIdsCount(); index++) {
-      ReplicaModel replica = findReplica(scan.getTabletIds(index), scan.getReplicaIds(index));
-      if (replica == null || replica.isCorrupt()) {
-        fragment.addReplicaFaults(
-            createResult(
-                scan.getTabletIds(index), scan.getReplicaIds(index), checkReplica(replica)));
-        continue;
-      }
-      long version = scan.getVersions(index);
-      Status refusal =
-          version > replica.getContiguousVersion()
-              ? Status.VERSION_NOT_FOUND
-              : Status.VERSION_COMPACTED;
-      replica
-          .readVersion(version)
-          .ifPresentOrElse(
-              page::addAllBatches, () -> fragment.addReplicaFaults(replica.toResult(refusal)));
-    }
-    if (fragment.getReplicaFaultsCount() == 0) {
-      fragment.setPage(page);
-    } else {
-      reply.setStatus(fragment.getReplicaFaults(0).getStatus());
     }
   }
 

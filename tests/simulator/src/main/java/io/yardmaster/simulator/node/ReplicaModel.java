@@ -2,25 +2,19 @@ package io.yardmaster.simulator.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
-import io.yardmaster.engine.vector.BatchCodec;
+import com.google.common.collect.Lists;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.GetReplicasRequest;
-import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.ReplicaDefinition;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.ReplicaResult;
-import io.yardmaster.protocol.Schema;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of a DUPLICATE or UNIQUE table. It stores batches as they arrive. */
+/** One replica. It stores items as they arrive. */
 public final class ReplicaModel {
   private final ReplicaDefinition definition;
   private final NavigableMap<Long, Rowset> liveRowsets = new TreeMap<>();
@@ -40,7 +34,7 @@ public final class ReplicaModel {
   private long contiguousVersion;
   private boolean corrupt;
 
-  private record Write(List<Column> columns, int itemCount, List<ColumnBatch> batches) {}
+  private record Write(List<Column> columns, int itemCount, List<StoredItem> items) {}
 
   ReplicaModel(ReplicaDefinition definition) {
     this.definition = definition;
@@ -82,32 +76,18 @@ public final class ReplicaModel {
     corrupt = true;
   }
 
-  /** Returns the contents at {@code version}, if that is readable. */
+  /** Returns the batches that were written up to {@code version}, unfolded, if that is readable. */
   public Optional<List<ColumnBatch>> readVersion(long version) {
-    Optional<List<ColumnBatch>> batches = findTiling(1, version).map(Rowset::concatenateBatches);
-    return definition.getSchema().getKeyModel() == KeyModel.UNIQUE
-        ? batches.map(this::keepLastRowOfEachKey)
-        : batches;
+    return findTiling(1, version)
+        .map(Rowset::concatenateItems)
+        .map(items -> Lists.transform(items, stored -> stored.item().getBatch()));
   }
 
-  /** R4, for writes of all columns without a delete marker or a sequence column. */
-  private List<ColumnBatch> keepLastRowOfEachKey(List<ColumnBatch> batches) {
-    Schema schema = definition.getSchema();
-    List<DataType> types = schema.getColumnsList().stream().map(Column::getType).toList();
-    Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
-    for (ColumnBatch encoded : batches) {
-      Batch batch = BatchCodec.decode(encoded, types);
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        List<Object> values = new ArrayList<>();
-        for (int column = 0; column < types.size(); column++) {
-          values.add(requireNonNull(batch.getColumn(column).getObject(row)));
-        }
-        rowsByKey.put(values.subList(0, schema.getKeyColumnCount()), values);
-      }
-    }
-    BatchBuilder merged = new BatchBuilder(types);
-    rowsByKey.values().forEach(values -> merged.appendValues(values.toArray()));
-    return rowsByKey.isEmpty() ? List.of() : List.of(BatchCodec.encode(merged.build()));
+  /** Returns the contents at {@code version}, if that is readable. */
+  public Optional<List<List<@Nullable Object>>> scanVersion(long version, List<Column> columns) {
+    return findTiling(1, version)
+        .map(Rowset::concatenateItems)
+        .map(items -> ReplicaContents.readRows(definition.getSchema(), items, columns));
   }
 
   /** W1, W2 and W4. {@code spaceStatus} is the refusal of a node that is out of space, or OK. */
@@ -131,16 +111,16 @@ public final class ReplicaModel {
     if (spaceStatus == Status.DISK_FULL || (spaceStatus != Status.OK && open.itemCount() == 0)) {
       return spaceStatus;
     }
-    List<ColumnBatch> batches = new ArrayList<>(open.batches());
-    if (item.hasBatch()) {
-      batches.add(item.getBatch());
+    List<StoredItem> items = new ArrayList<>(open.items());
+    if (item.hasBatch() || item.hasDeletePredicate()) {
+      items.add(new StoredItem(request.getColumnsList(), request.getPartial(), item));
     }
-    if (item.getLast() && item.getTotalRowCount() != Rowset.countRows(batches)) {
+    if (item.getLast() && item.getTotalRowCount() != Rowset.countRows(items)) {
       return Status.ROW_COUNT_MISMATCH;
     }
     openWrites.remove(request.getTxnId());
     (item.getLast() ? stagedWrites : openWrites)
-        .put(request.getTxnId(), new Write(open.columns(), open.itemCount() + 1, batches));
+        .put(request.getTxnId(), new Write(open.columns(), open.itemCount() + 1, items));
     return Status.OK;
   }
 
@@ -163,7 +143,7 @@ public final class ReplicaModel {
     }
     Write staged = stagedWrites.remove(txnId);
     if (staged != null && previous.endVersion() < version) {
-      installRowset(new Rowset(version, version, txnId, staged.batches()));
+      installRowset(new Rowset(version, version, txnId, staged.items()));
     }
     return Status.OK;
   }
@@ -178,7 +158,7 @@ public final class ReplicaModel {
     if (inputs.size() > 1) {
       staleRowsets.clear();
       installRowset(
-          new Rowset(1, inputs.getLast().endVersion(), 0, Rowset.concatenateBatches(inputs)));
+          new Rowset(1, inputs.getLast().endVersion(), 0, Rowset.concatenateItems(inputs)));
     }
   }
 
@@ -232,7 +212,7 @@ public final class ReplicaModel {
             .setCorrupt(corrupt);
     for (Rowset rowset : liveRowsets.values()) {
       info.setMaxVersion(rowset.endVersion())
-          .setRowCount(info.getRowCount() + Rowset.countRows(rowset.batches()));
+          .setRowCount(info.getRowCount() + Rowset.countRows(rowset.items()));
       if (request.getIncludeRowsets()) {
         info.addRowsetsBuilder()
             .setStartVersion(rowset.startVersion())

@@ -1,27 +1,26 @@
 package io.yardmaster.simulator.node;
 
-import io.yardmaster.protocol.ColumnBatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
 /**
- * Published rows.
+ * Published rows and delete predicates.
  *
  * @param txnId 0 for version 1 and for the result of a compaction
  */
-record Rowset(long startVersion, long endVersion, long txnId, List<ColumnBatch> batches) {
-  static long countRows(List<ColumnBatch> batches) {
+record Rowset(long startVersion, long endVersion, long txnId, List<StoredItem> items) {
+  static long countRows(List<StoredItem> items) {
     long rowCount = 0;
-    for (ColumnBatch batch : batches) {
-      rowCount += batch.getRowCount();
+    for (StoredItem stored : items) {
+      rowCount += stored.item().getBatch().getRowCount();
     }
     return rowCount;
   }
 
-  static List<ColumnBatch> concatenateBatches(Collection<Rowset> rowsets) {
-    List<ColumnBatch> batches = new ArrayList<>();
-    rowsets.forEach(rowset -> batches.addAll(rowset.batches));
-    return batches;
+  static List<StoredItem> concatenateItems(Collection<Rowset> rowsets) {
+    List<StoredItem> items = new ArrayList<>();
+    rowsets.forEach(rowset -> items.addAll(rowset.items));
+    return items;
   }
 }
