@@ -125,7 +125,7 @@ final class AggregateLookup implements ViewLookup {
     for (int index = 0; index < readers.size(); index++) {
       ViewReader reader = readers.get(index);
       List<Integer> groupKeys = reader.getGroupKeys().subList(0, groupCount);
-      for (SortedRun run : ((IncrementalState) states.get(index)).getRuns()) {
+      for (SortedRun run : states.get(index).getRuns()) {
         RowRanges ranges = reader.findRanges(run, groupKeys);
         if (ranges.size() > 0) {
           batches.add(readRanges(reader, run, ranges, groupKeys));
@@ -133,19 +133,19 @@ final class AggregateLookup implements ViewLookup {
         }
       }
     }
-    if (groupCount > 0 && batches.size() == 1 && isUnique) {
+    if (!groups.isEmpty() && batches.size() == 1 && isUnique) {
       return batches.getFirst();
     }
     RowLayout rollup =
         groupCount == groups.size()
             ? layout
             : RowLayout.create(groups.subList(0, groupCount), layout.measures());
-    if (groupCount > 0 && batches.isEmpty()) {
+    if (!groups.isEmpty() && batches.isEmpty()) {
       return new BatchBuilder(rollup.types()).build();
     }
     Batch merged = rollup.mergeRows(batches);
     Vector rowCounts = merged.getColumn(groupCount);
-    return merged.retainRows(row -> groupCount == 0 || rowCounts.getLong(row) > 0);
+    return merged.retainRows(row -> groups.isEmpty() || rowCounts.getLong(row) > 0);
   }
 
   private Batch readRanges(

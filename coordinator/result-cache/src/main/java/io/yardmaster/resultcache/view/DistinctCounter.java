@@ -121,7 +121,7 @@ public final class DistinctCounter {
     for (int index = 0; index < lookup.getReaders().size(); index++) {
       ViewReader reader = lookup.getReaders().get(index);
       List<Integer> groupKeys = reader.getGroupKeys();
-      for (SortedRun run : ((IncrementalState) states.get(index)).getRuns()) {
+      for (SortedRun run : states.get(index).getRuns()) {
         selections.add(
             new Selection(
                 run, groupKeys, reader.findRanges(run, groupKeys.subList(0, groupCount))));

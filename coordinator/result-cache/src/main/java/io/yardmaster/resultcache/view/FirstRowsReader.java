@@ -71,7 +71,7 @@ final class FirstRowsReader {
       List<Batch> prefixes = new ArrayList<>();
       boolean hasUnreadRows = false;
       for (int index = 0; index < readers.size(); index++) {
-        for (SortedRun run : ((IncrementalState) states.get(index)).getRuns()) {
+        for (SortedRun run : states.get(index).getRuns()) {
           hasUnreadRows |= readPrefixes(readers.get(index), run, groupCount, depth, prefixes);
         }
       }
@@ -85,7 +85,7 @@ final class FirstRowsReader {
   /** Returns the answer for {@code states} for which {@link #selectRows} has no result. */
   Answer requestRebuild(List<ViewState> states) {
     List<ViewDefinition> views = new ArrayList<>();
-    for (IncrementalState state : Lists.transform(states, IncrementalState.class::cast)) {
+    for (ViewState state : states) {
       if (!state.getRuns().isEmpty()) {
         BitSet seriesKeys = new BitSet();
         seriesKeys.set(0, state.getDefinition().getLeadingKeyCount());
@@ -104,7 +104,7 @@ final class FirstRowsReader {
    */
   private static boolean readPrefixes(
       ViewReader reader, SortedRun run, int groupCount, int depth, List<Batch> output) {
-    IncrementalView view = reader.getView();
+    ViewDefinition view = reader.getView();
     RowRanges series = reader.findRanges(run, RowLayout.listIndexes(0, view.getLeadingKeyCount()));
     RowRanges lastRows = new RowRanges();
     for (int index = 0; index < series.size(); index++) {

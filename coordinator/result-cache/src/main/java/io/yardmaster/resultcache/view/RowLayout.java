@@ -8,12 +8,12 @@ import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -32,11 +32,16 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
     return IntList.of(Batch.createRowRange(start, end));
   }
 
-  /** {@code column} has integer slots, in which NULL is stored as zero. */
+  /** {@code column} is a BIGINT or a DECIMAL, both of which store NULL as zero. */
   static Vector replaceNullsWithZero(Vector column) {
-    return column.mayHaveNulls()
-        ? Vector.wrap(column.getType(), Arrays.copyOf(column.getSlots(), column.size()))
-        : column;
+    if (!column.mayHaveNulls()) {
+      return column;
+    }
+    VectorBuilder values = new VectorBuilder(column.getType(), column.size());
+    for (int row = 0; row < column.size(); row++) {
+      values.appendDecimal(column.getHighWord(row), column.getLong(row));
+    }
+    return values.build();
   }
 
   int getKeyCount() {
@@ -100,9 +105,7 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
         types.size(),
         column -> {
           Vector values = retained.getColumn(column);
-          return column >= keyCount
-                  && measures.get(column - keyCount).isInvertible()
-                  && values.hasIntegerSlots()
+          return column >= keyCount && measures.get(column - keyCount).isInvertible()
               ? replaceNullsWithZero(values)
               : values;
         });

@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 final class StateComparison {
   private StateComparison() {}
 
-  static boolean areConsistent(IncrementalState left, IncrementalState right) {
-    IncrementalView view = left.getDefinition();
+  static boolean areConsistent(ViewState left, ViewState right) {
+    ViewDefinition view = left.getDefinition();
     RowLayout layout = view.getLayout();
     Batch leftRows = left.readAllRows();
     Batch rightRows = right.readAllRows();

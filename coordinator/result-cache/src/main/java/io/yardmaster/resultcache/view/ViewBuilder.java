@@ -1,17 +1,44 @@
 package io.yardmaster.resultcache.view;
 
 import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.operator.Aggregator;
 import io.yardmaster.engine.vector.Batch;
 
 /**
  * Merges the replies to {@link ViewDefinition#getBuildPlan} as they arrive. Its methods throw
  * {@link EngineException} if a sum overflows. Not thread-safe.
  */
-public interface ViewBuilder {
-  void addBatch(Batch rows);
+public final class ViewBuilder {
+  private static final int MIN_ROWS_BETWEEN_TRUNCATIONS = 1 << 15;
+
+  private final ViewDefinition definition;
+  private Aggregator merger;
+  private long rowsUntilTruncation = MIN_ROWS_BETWEEN_TRUNCATIONS;
+
+  ViewBuilder(ViewDefinition definition) {
+    this.definition = definition;
+    merger = definition.getLayout().createMerger();
+  }
+
+  public void addBatch(Batch rows) {
+    merger.addBatch(rows);
+    rowsUntilTruncation -= rows.getRowCount();
+    if (definition.getTruncation() != null && rowsUntilTruncation < 0) {
+      Batch keptRows = definition.truncateRows(merger.finish());
+      merger = definition.getLayout().createMerger();
+      merger.addBatch(keptRows);
+      rowsUntilTruncation = Math.max(MIN_ROWS_BETWEEN_TRUNCATIONS, keptRows.getRowCount());
+    }
+  }
 
   /** Returns the working memory, which may be ten times the size of the finished state. */
-  long getRetainedBytes();
+  public long getRetainedBytes() {
+    return merger.getRetainedBytes();
+  }
 
-  ViewState finish();
+  public ViewState finish() {
+    return new ViewState(
+        definition,
+        definition.createRun(definition.truncateRows(merger.finish())).stream().toList());
+  }
 }

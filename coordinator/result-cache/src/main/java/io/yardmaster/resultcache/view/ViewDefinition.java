@@ -1,28 +1,145 @@
 package io.yardmaster.resultcache.view;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.SortedRun;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** What a view holds, whatever the partition and version. Immutable. */
-public interface ViewDefinition {
+/** A {@link ViewQuery}, possibly with a {@link Truncation}, whose states follow changed rows. */
+public final class ViewDefinition {
+  private static final long HEAP_BYTES_PER_PLAN_BYTE = 12;
+
+  private final ViewQuery query;
+  private final @Nullable Truncation truncation;
+  private final RowLayout layout;
+  private final List<PlanNode> queryPlan;
+  private final HashCode fingerprint;
+
+  ViewDefinition(ViewQuery query, @Nullable Truncation truncation) {
+    this.query = query.pruneColumns();
+    this.truncation = truncation;
+    layout = RowLayout.create(this.query.keys(), this.query.measures());
+    queryPlan = this.query.createPlan();
+    Hasher hasher =
+        Hashing.sha256().newHasher().putInt(query.leadingKeyCount()).putBoolean(truncation != null);
+    if (truncation != null) {
+      hasher
+          .putInt(truncation.limit())
+          .putInt(truncation.reserve())
+          .putInt(truncation.order().size());
+      truncation
+          .order()
+          .forEach(key -> hasher.putBoolean(key.getDescending()).putBoolean(key.getNullsFirst()));
+    }
+    fingerprint =
+        hasher.putBytes(Plan.newBuilder().addAllNodes(queryPlan).build().toByteArray()).hash();
+  }
+
+  /** Keeps the fingerprint, because a state with any reserve serves the same lookups. */
+  private ViewDefinition(ViewDefinition original, Truncation truncation) {
+    this.query = original.query;
+    this.truncation = truncation;
+    this.layout = original.layout;
+    this.queryPlan = original.queryPlan;
+    this.fingerprint = original.fingerprint;
+  }
+
   /** Identifies the view among those of one partition. */
-  HashCode getFingerprint();
+  public HashCode getFingerprint() {
+    return fingerprint;
+  }
 
   /** Returns the fragment for any share of the tablets. Its scans all have replicas_index 0. */
-  List<PlanNode> getBuildPlan();
+  public List<PlanNode> getBuildPlan() {
+    return truncation == null ? queryPlan : TruncatedScan.createPlan(query, truncation);
+  }
 
   /** Returns the types of the rows of {@link #getBuildPlan}. */
-  List<DataType> getBuildTypes();
+  public List<DataType> getBuildTypes() {
+    return layout.types();
+  }
 
   /** Returns the columns of the batches that {@link ViewState#advance} takes. */
-  List<Column> getInputColumns();
+  public List<Column> getInputColumns() {
+    return query.source().columns();
+  }
 
-  ViewBuilder createBuilder();
+  public ViewBuilder createBuilder() {
+    return new ViewBuilder(this);
+  }
 
   /** Reads what {@link ViewState#encode} returned for the same fingerprint in the same release. */
-  ViewState decodeState(ByteBuffer encoded);
+  public ViewState decodeState(ByteBuffer encoded) {
+    ByteBuffer input = encoded.slice();
+    ViewDefinition definition =
+        truncation == null
+            ? this
+            : new ViewDefinition(this, truncation.withReserve(input.getInt()));
+    List<SortedRun> runs = new ArrayList<>();
+    for (int runCount = input.getInt(); runs.size() < runCount; ) {
+      runs.add(SortedRun.readFrom(input, layout.types()));
+    }
+    return new ViewState(definition, runs);
+  }
+
+  ViewDefinition growReserve(int seriesCount) {
+    return new ViewDefinition(this, requireNonNull(truncation).growReserve(seriesCount));
+  }
+
+  RowLayout getLayout() {
+    return layout;
+  }
+
+  int getLeadingKeyCount() {
+    return query.leadingKeyCount();
+  }
+
+  @Nullable Truncation getTruncation() {
+    return truncation;
+  }
+
+  /** Returns the view's plan without truncation. */
+  List<PlanNode> getQueryPlan() {
+    return queryPlan;
+  }
+
+  /** Applies the truncation, if there is one, to {@code rows}, which have distinct keys. */
+  Batch truncateRows(Batch rows) {
+    return truncation == null ? rows : truncation.truncateRows(rows, query.leadingKeyCount());
+  }
+
+  /** Returns the run of {@code rows}, which have distinct keys, unless all their measures are 0. */
+  Optional<SortedRun> createRun(Batch rows) {
+    Batch normalized = layout.normalizeRows(rows);
+    if (normalized.getRowCount() == 0) {
+      return Optional.empty();
+    }
+    int leadingKeyCount = query.leadingKeyCount();
+    List<PlanNode.Sort.Key> trailingKeys =
+        truncation == null
+            ? SortedRun.listAscendingKeys(leadingKeyCount, layout.getKeyCount())
+            : truncation.listSortKeys(leadingKeyCount);
+    return Optional.of(SortedRun.create(normalized, leadingKeyCount, trailingKeys));
+  }
+
+  /** Estimates the objects of a plan as a multiple of its encoding, except for constant rows. */
+  long estimateRetainedBytes() {
+    long byteCount = 0;
+    for (PlanNode node : queryPlan) {
+      byteCount += node.getSerializedSize() * (node.hasValues() ? 1 : HEAP_BYTES_PER_PLAN_BYTE);
+    }
+    return byteCount;
+  }
 }

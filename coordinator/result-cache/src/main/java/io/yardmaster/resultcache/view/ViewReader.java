@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines the view for a grouping under a {@link FilterSplit}, and selects rows of its states. */
 final class ViewReader {
-  private final IncrementalView view;
+  private final ViewDefinition view;
   private final List<KeyComparison> comparisons = new ArrayList<>();
 
   /** The pulled-up conjuncts that are not comparisons with literals, over the view's rows. */
@@ -59,7 +59,7 @@ final class ViewReader {
     keys.addAll(ExpressionOrder.sortDistinct(rangeKeys));
     keys.addAll(rowColumns);
     view =
-        new IncrementalView(
+        new ViewDefinition(
             new ViewQuery(source, filter.viewConjuncts(), keys, leadingKeyCount, measures),
             truncation);
     groupKeys = List.copyOf(Lists.transform(groups, keys::indexOf));
@@ -93,7 +93,7 @@ final class ViewReader {
     return new ViewReader(source, filter, groups, Truncation.MEASURES, rowColumns, truncation);
   }
 
-  IncrementalView getView() {
+  ViewDefinition getView() {
     return view;
   }
 

@@ -1,0 +1,284 @@
+package io.yardmaster.query.view;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.engine.operator.FilterOperator;
+import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ValuesOperator;
+import io.yardmaster.engine.plan.ExecutionContext;
+import io.yardmaster.engine.plan.PlanExecution;
+import io.yardmaster.engine.plan.SourceFactory;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.protocol.ScanReplicas;
+import io.yardmaster.query.operator.LocalOperatorFactory;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.testing.Plans;
+import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.DistinctCounter;
+import io.yardmaster.resultcache.view.ViewBuilder;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import io.yardmaster.resultcache.view.ViewLookup;
+import io.yardmaster.resultcache.view.ViewState;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs plans over a {@link ShipmentCatalog} through views, or directly over all rows. */
+final class ViewFixture {
+  private static final LocalOperatorFactory OPERATORS =
+      new LocalOperatorFactory(BuiltInFunctions.COMPILER, () -> {});
+
+  /** Hub 1 has two rows, and hub 3 none. */
+  private static final Batch HUBS =
+      Batch.of(
+          5,
+          Vector.of(Types.INT, 0L, 1L, 1L, 2L, null),
+          Vector.of(Types.INT, 7L, 7L, 8L, null, 9L));
+
+  private final MemoryPool memory = new MemoryPool("limit", Long.MAX_VALUE);
+  private final Supplier<List<Iterable<Batch>>> tablets;
+  private final Map<HashCode, ViewState> states = new LinkedHashMap<>();
+  private int scanCount;
+
+  /** {@code tablets} returns the current rows of {@code shipments}. */
+  ViewFixture(Supplier<List<Iterable<Batch>>> tablets) {
+    this.tablets = tablets;
+  }
+
+  /** Returns the root of the leftmost stage. */
+  static PhysicalPlan findStageRoot(PhysicalPlan plan) {
+    return plan instanceof PhysicalPlan.Gather gather
+        ? gather.input()
+        : findStageRoot(plan.getInputs().getFirst());
+  }
+
+  int getScanCount() {
+    return scanCount;
+  }
+
+  Collection<ViewState> getStates() {
+    return states.values();
+  }
+
+  void applyChange(Batch removedRows, Batch addedRows) {
+    for (HashCode fingerprint : List.copyOf(states.keySet())) {
+      states.computeIfPresent(
+          fingerprint, (_, state) -> advanceState(state, removedRows, addedRows));
+    }
+  }
+
+  private static @Nullable ViewState advanceState(
+      ViewState state, Batch removedRows, Batch addedRows) {
+    List<Integer> columns =
+        Lists.transform(state.getDefinition().getInputColumns(), Column::getColumnId);
+    return state.advance(
+        List.of(removedRows.selectColumns(columns)), List.of(addedRows.selectColumns(columns)));
+  }
+
+  void reencodeStates() {
+    states.replaceAll(
+        (_, state) -> state.getDefinition().decodeState(ByteBuffer.wrap(state.encode())));
+  }
+
+  /** Runs one fragment for each tablet. */
+  ViewState buildState(ViewDefinition view) {
+    ViewBuilder builder = view.createBuilder();
+    Plan plan =
+        Plan.newBuilder()
+            .addAllNodes(view.getBuildPlan())
+            .addScanReplicas(ScanReplicas.getDefaultInstance())
+            .build();
+    for (Iterable<Batch> tablet : tablets.get()) {
+      ExecutionContext context =
+          new ExecutionContext(
+              BuiltInFunctions.COMPILER, new TabletSource(tablet), memory, () -> {}, () -> 0);
+      try (Operator fragment = PlanExecution.open(plan, context)) {
+        assertThat(fragment.getTypes()).isEqualTo(view.getBuildTypes());
+        builder.addBatch(readAllRows(fragment));
+      }
+    }
+    return builder.finish();
+  }
+
+  List<ViewState> findStates(ViewLookup lookup) {
+    lookup.getViews().stream()
+        .filter(view -> !states.containsKey(view.getFingerprint()))
+        .forEach(this::scanView);
+    return lookup.getViews().stream()
+        .map(view -> requireNonNull(states.get(view.getFingerprint())))
+        .toList();
+  }
+
+  /** Each stage starts at its candidate with {@code candidateIndex} modulo their number. */
+  List<String> runThroughViews(PhysicalPlan plan, int candidateIndex) {
+    return Plans.readSortedRows(createOperator(plan, candidateIndex)::readBatch);
+  }
+
+  List<String> computeExpectedRows(LogicalPlan plan) {
+    return Plans.readSortedRows(createReferenceOperator(plan)::readBatch);
+  }
+
+  private Operator createReferenceOperator(LogicalPlan plan) {
+    if (!(plan instanceof LogicalPlan.Scan scan)) {
+      return OPERATORS.createOperator(
+          plan,
+          plan.getInputs().stream().map(this::createReferenceOperator).toList(),
+          memory.createReservation());
+    }
+    Operator rows =
+        new TabletSource(
+                scan.tableId() == ShipmentCatalog.HUBS_ID
+                    ? List.of(HUBS)
+                    : Iterables.concat(tablets.get()))
+            .readColumns(scan.columns());
+    return scan.predicate() == null
+        ? rows
+        : new FilterOperator(
+            rows, BuiltInFunctions.COMPILER.compileFilter(scan.predicate(), scan.types()));
+  }
+
+  private Operator createOperator(PhysicalPlan node, int candidateIndex) {
+    if (node instanceof PhysicalPlan.TableScan scan) {
+      assertThat(scan.table().id())
+          .as("table that is read without a view")
+          .isEqualTo(ShipmentCatalog.HUBS_ID);
+      return createReferenceOperator(scan.scan());
+    }
+    StageViews stage = findViews(node);
+    if (stage != null) {
+      Batch rows = computeRows(listCandidates(node, stage, candidateIndex));
+      return stage.finishRows(
+          wrapRows(stage.getAnswerTypes(), rows), OPERATORS, memory::createReservation);
+    }
+    List<Operator> inputs =
+        node.getInputs().stream().map(input -> createOperator(input, candidateIndex)).toList();
+    if (!(node instanceof PhysicalPlan.Operation operation)) {
+      return inputs.getFirst();
+    }
+    Batch rows =
+        readAllRows(
+            OPERATORS.createOperator(operation.operator(), inputs, memory.createReservation()));
+    if (operation.operator() instanceof LogicalPlan.Aggregate merge) {
+      assertDistinctCounterAgrees(merge, operation.inputs().getFirst(), candidateIndex, rows);
+    }
+    return wrapRows(node.getTypes(), rows);
+  }
+
+  private void assertDistinctCounterAgrees(
+      LogicalPlan.Aggregate merge, PhysicalPlan input, int candidateIndex, Batch expected) {
+    StageViews stage = findViews(input);
+    if (stage == null || stage.hasUpperOperators()) {
+      return;
+    }
+    ViewLookup lookup = listCandidates(input, stage, candidateIndex).getFirst();
+    Batch actual = DistinctCounter.tryMerge(merge, List.of(lookup), List.of(findStates(lookup)));
+    if (actual != null) {
+      assertThat(Plans.readSortedRows(wrapRows(merge.types(), actual)::readBatch))
+          .isEqualTo(Plans.readSortedRows(wrapRows(merge.types(), expected)::readBatch));
+    }
+  }
+
+  private @Nullable StageViews findViews(PhysicalPlan node) {
+    if (!(node instanceof PhysicalPlan.Gather gather)
+        || node.listPartitionScans().getFirst().partition().id() == ShipmentCatalog.HUBS_ID) {
+      return null;
+    }
+    StageViews stage =
+        StageViews.analyze(
+            gather.input(),
+            broadcast ->
+                PlanNode.Values.newBuilder()
+                    .addAllTypes(broadcast.getTypes())
+                    .addBatches(BatchCodec.encode(readAllRows(createOperator(broadcast, 0))))
+                    .build());
+    assertThat(stage.getUnsupportedReason()).isNull();
+    return stage;
+  }
+
+  private static List<ViewLookup> listCandidates(
+      PhysicalPlan gather, StageViews stage, int firstIndex) {
+    List<ViewLookup> candidates = stage.listCandidates(gather.listPartitionScans().getFirst());
+    return candidates.subList(firstIndex % candidates.size(), candidates.size());
+  }
+
+  private Batch computeRows(List<ViewLookup> candidates) {
+    for (ViewLookup lookup : candidates) {
+      Answer answer = lookup.computeAnswer(findStates(lookup));
+      Set<HashCode> rebuiltViews = new HashSet<>();
+      while (answer instanceof Answer.Rebuild(List<ViewDefinition> views)) {
+        assertThat(rebuiltViews.addAll(Lists.transform(views, ViewDefinition::getFingerprint)))
+            .as("first rebuild of a view")
+            .isTrue();
+        views.forEach(this::scanView);
+        answer = lookup.computeAnswer(findStates(lookup));
+      }
+      if (answer instanceof Answer.Rows(Batch rows)) {
+        return rows;
+      }
+    }
+    throw new AssertionError("No candidate has an answer");
+  }
+
+  private void scanView(ViewDefinition view) {
+    scanCount++;
+    states.put(view.getFingerprint(), buildState(view));
+  }
+
+  private static Operator wrapRows(List<DataType> types, Batch rows) {
+    assertThat(
+            IntStream.range(0, rows.getColumnCount())
+                .mapToObj(column -> rows.getColumn(column).getType()))
+        .containsExactlyElementsOf(types);
+    return new ValuesOperator(types, List.of(rows).iterator());
+  }
+
+  private static Batch readAllRows(Operator source) {
+    BatchBuilder rows = new BatchBuilder(source.getTypes());
+    Stream.generate(source::readBatch).takeWhile(Objects::nonNull).forEach(rows::appendAll);
+    return rows.build();
+  }
+
+  private record TabletSource(Iterable<Batch> batches) implements SourceFactory {
+    Operator readColumns(List<Column> columns) {
+      List<Integer> indexes = Lists.transform(columns, Column::getColumnId);
+      return new ValuesOperator(
+          Lists.transform(columns, Column::getType),
+          Iterators.transform(batches.iterator(), batch -> batch.selectColumns(indexes)));
+    }
+
+    @Override
+    public Operator openScan(PlanNode.Scan scan, ScanReplicas replicas, List<DataType> types) {
+      return readColumns(scan.getColumnsList());
+    }
+
+    @Override
+    public Operator openExchange(PlanNode.Exchange exchange) {
+      throw new AssertionError("A build plan has an Exchange");
+    }
+  }
+}
