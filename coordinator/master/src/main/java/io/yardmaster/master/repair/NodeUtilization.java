@@ -107,11 +107,14 @@ final class NodeUtilization {
     return utilization;
   }
 
-  /**
-   * Returns how the cost changes if a node gets {@code replicaCount} replicas, which may be
-   * negative.
-   */
-  double getCostChange(StorageNode node, Partition partition, int replicaCount) {
+  /** Returns how the cost changes if {@code destination} replaces {@code source} in the group. */
+  double getCostChange(TabletGroup group, StorageNode source, StorageNode destination) {
+    int replicaCount = group.buckets().size();
+    return getCostChange(source, group.partition(), -replicaCount)
+        + getCostChange(destination, group.partition(), replicaCount);
+  }
+
+  private double getCostChange(StorageNode node, Partition partition, int replicaCount) {
     double levelChange = getLevelChange(node, partition, replicaCount);
     if (levelChange < 0 && (-levelChange < minDecrease || exemptNodeIds.contains(node.getId()))) {
       return 0;

@@ -32,7 +32,6 @@ public final class PlacementScanner {
       List<TabletKey> misplacedTablets,
       int underReplicatedCount,
       Long2IntOpenHashMap replicaCounts,
-      WriteRates rates,
       List<Move> moves) {}
 
   private final Term term;
@@ -40,6 +39,10 @@ public final class PlacementScanner {
   private final ReplicaPlacer placer;
   private final RepairScheduler repairs;
   private final CompactionMonitor compaction;
+
+  // Used by one scan at a time.
+  private final WriteRates rates;
+  private final CopyBudget copyBudget = new CopyBudget();
 
   public PlacementScanner(
       Term term,
@@ -52,13 +55,14 @@ public final class PlacementScanner {
     this.placer = placer;
     this.repairs = repairs;
     this.compaction = compaction;
+    rates = new WriteRates(term.getImage(), term.nanoTime());
   }
 
   public void start() {
-    scanCluster(new WriteRates(term.getImage(), term.nanoTime()));
+    scanCluster();
   }
 
-  private void scanCluster(WriteRates previousRates) {
+  private void scanCluster() {
     MetadataImage image = term.getImage();
     long startNanos = term.nanoTime();
     LongSet drainingNodeIds =
@@ -73,15 +77,12 @@ public final class PlacementScanner {
                     placer.listMoveDestinations(),
                     compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
-            .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(previousRates.image(), image));
+            .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(rates.getImage(), image));
     term.computeInBackground(
-        () ->
-            scanImage(
-                image,
-                previousRates.update(image, startNanos),
-                liveNodeIds,
-                drainingNodeIds,
-                rebalancerView),
+        () -> {
+          copyBudget.addWrittenRows(rates.advanceTo(image, startNanos));
+          return scanImage(image, liveNodeIds, drainingNodeIds, rebalancerView);
+        },
         scan -> {
           placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
           dropDecommissionedNodes(scan.replicaCounts());
@@ -90,7 +91,7 @@ public final class PlacementScanner {
               scan.misplacedTablets().iterator(),
               () -> {
                 repairs.moveReplicas(scan.moves());
-                term.schedule(INTERVAL, () -> scanCluster(scan.rates()));
+                term.schedule(INTERVAL, this::scanCluster);
               });
         });
   }
@@ -100,9 +101,8 @@ public final class PlacementScanner {
     return image.partitions().size() > previous.partitions().size() * (1 + QUICK_GROWTH_PER_SCAN);
   }
 
-  private static ScanResult scanImage(
+  private ScanResult scanImage(
       MetadataImage image,
-      WriteRates rates,
       LongSet liveNodeIds,
       LongSet drainingNodeIds,
       Optional<Rebalancer.ClusterView> rebalancerView) {
@@ -121,8 +121,9 @@ public final class PlacementScanner {
         misplacedTablets,
         underReplicatedCount,
         ReplicaPlacer.countReplicas(image),
-        rates,
-        rebalancerView.map(view -> Rebalancer.planMoves(view, rates)).orElse(List.of()));
+        rebalancerView
+            .map(view -> Rebalancer.planMoves(view, rates, copyBudget))
+            .orElse(List.of()));
   }
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Plans one round of moves. Each move lowers one cost that sums, in descending order of weight,
  * shared hosts and racks, full disks, uneven write load and uneven storage. So no move undoes
- * another, and the rounds end. Safe off the event loop.
+ * another, and the rounds end. A move that evens out only writes or rows is optional, and must fit
+ * the {@link CopyBudget}. Safe off the event loop.
  */
 final class Rebalancer {
   private static final Logger logger = LoggerFactory.getLogger(Rebalancer.class);
@@ -48,11 +49,6 @@ final class Rebalancer {
   /** A group is split only if it takes more than this share of the writes that a node may have. */
   private static final double MIN_SPLIT_SHARE = 0.5;
 
-  // While nodes retain a partition's first rowsets (P5), a clone copies up to one rowset per
-  // version (C2).
-  private static final int MAX_CHEAP_VERSION_COUNT = 96;
-  private static final double MAX_RETAINED_AGE_SECONDS = 1_200;
-
   /**
    * What the master knew when the round began.
    *
@@ -66,13 +62,19 @@ final class Rebalancer {
       NodeCapacities capacities,
       int groupSize) {}
 
-  private record Candidate(StorageNode source, StorageNode destination, double costChange) {}
+  /**
+   * @param isRequired whether the move improves failure domains, a full disk or replica counts
+   */
+  private record Candidate(
+      StorageNode source, StorageNode destination, double costChange, boolean isRequired) {}
 
   private final ClusterView cluster;
   private final WriteRates rates;
+  private final CopyBudget budget;
   private final RandomGenerator random;
   private final NodeUtilization writeLoads;
-  private final List<NodeUtilization> utilizations;
+  private final NodeUtilization replicaCounts;
+  private final NodeUtilization rowCounts;
   private final LongSet liveNodeIds = new LongOpenHashSet();
 
   /** Disk usage shows a move only after the drop, so each gives away one group per round. */
@@ -80,27 +82,25 @@ final class Rebalancer {
 
   private final List<Move> moves = new ArrayList<>();
 
-  private Rebalancer(ClusterView cluster, WriteRates rates) {
+  private Rebalancer(ClusterView cluster, WriteRates rates, CopyBudget budget) {
     this.cluster = cluster;
     this.rates = rates;
-    random = new SplittableRandom(rates.nanoTime());
+    this.budget = budget;
+    random = new SplittableRandom(rates.getNanoTime());
     MetadataImage image = cluster.image();
     List<StorageNode> destinations = cluster.destinations();
     writeLoads = NodeUtilization.ofWrites(image, destinations, rates, cluster.capacities());
-    utilizations =
-        List.of(
-            writeLoads,
-            NodeUtilization.ofReplicaCounts(image, destinations),
-            NodeUtilization.ofRowCounts(image, destinations));
+    replicaCounts = NodeUtilization.ofReplicaCounts(image, destinations);
+    rowCounts = NodeUtilization.ofRowCounts(image, destinations);
     cluster.liveNodes().forEach(node -> liveNodeIds.add(node.getId()));
     fullNodeIds.addAll(liveNodeIds);
     destinations.forEach(node -> fullNodeIds.remove(node.getId()));
   }
 
-  static List<Move> planMoves(ClusterView cluster, WriteRates rates) {
+  static List<Move> planMoves(ClusterView cluster, WriteRates rates, CopyBudget budget) {
     return cluster.destinations().isEmpty()
         ? List.of()
-        : new Rebalancer(cluster, rates).planRound();
+        : new Rebalancer(cluster, rates, budget).planRound();
   }
 
   private List<Move> planRound() {
@@ -115,6 +115,7 @@ final class Rebalancer {
         }
       }
     }
+    budget.finishRound();
     if (!moves.isEmpty()) {
       logger.info(
           "Rebalancing with nodeCapacity={} moves replicaCount={}",
@@ -131,7 +132,7 @@ final class Rebalancer {
             .filter(Partition::created)
             .filter(
                 partition ->
-                    !hasLongRetainedHistory(partition)
+                    !rates.hasLongRetainedHistory(partition)
                         || fullNodeIds.longStream().anyMatch(partition.layout()::hasReplicaOn))
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(partitions, random);
@@ -147,15 +148,6 @@ final class Rebalancer {
     return sample.values();
   }
 
-  /**
-   * The destination would spend minutes on merging such a history. The age is estimated from the
-   * rate.
-   */
-  private boolean hasLongRetainedHistory(Partition partition) {
-    return partition.committedVersion() > MAX_CHEAP_VERSION_COUNT
-        && partition.committedVersion() < rates.getRate(partition) * MAX_RETAINED_AGE_SECONDS;
-  }
-
   private boolean isSplittable(TabletGroup group) {
     return group.holders().stream()
         .anyMatch(
@@ -167,7 +159,7 @@ final class Rebalancer {
   /** Replaces one holder of {@code group} if that lowers the cost, and returns whether it did. */
   @CanIgnoreReturnValue
   private boolean tryMove(TabletGroup group) {
-    Optional<Candidate> best =
+    List<Candidate> candidates =
         sampleDestinations()
             .filter(
                 destination ->
@@ -177,10 +169,17 @@ final class Rebalancer {
                 destination ->
                     group.holders().stream()
                         .map(source -> evaluateMove(group, source, destination)))
-            .min(
+            .filter(candidate -> candidate.costChange() < -MIN_GAIN)
+            .sorted(
                 Comparator.comparingDouble(Candidate::costChange)
                     .thenComparingDouble(candidate -> writeLoads.getLevel(candidate.destination())))
-            .filter(candidate -> candidate.costChange() < -MIN_GAIN);
+            .toList();
+    Optional<Candidate> best =
+        candidates.stream()
+            .findFirst()
+            .filter(
+                candidate -> candidate.isRequired() || budget.tryConsumeRows(group.getRowCount()))
+            .or(() -> candidates.stream().filter(Candidate::isRequired).findFirst());
     best.ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
     return best.isPresent();
   }
@@ -193,23 +192,26 @@ final class Rebalancer {
   }
 
   private Candidate evaluateMove(TabletGroup group, StorageNode source, StorageNode destination) {
-    int replicaCount = group.buckets().size();
-    double costChange =
+
+    double requiredCostChange =
         SHARING_COST
                 * (group.getSharingPenalty(source, destination)
                     - group.getSharingPenalty(source, source))
-            - (fullNodeIds.contains(source.getId()) ? FULL_DISK_COST : 0);
-    for (NodeUtilization utilization : utilizations) {
-      costChange +=
-          utilization.getCostChange(source, group.partition(), -replicaCount)
-              + utilization.getCostChange(destination, group.partition(), replicaCount);
-    }
-    return new Candidate(source, destination, costChange);
+            - (fullNodeIds.contains(source.getId()) ? FULL_DISK_COST : 0)
+            + replicaCounts.getCostChange(group, source, destination);
+    double optionalCostChange =
+        writeLoads.getCostChange(group, source, destination)
+            + rowCounts.getCostChange(group, source, destination);
+    return new Candidate(
+        source,
+        destination,
+        requiredCostChange + optionalCostChange,
+        requiredCostChange < -MIN_GAIN);
   }
 
   private void addMoves(TabletGroup group, StorageNode source, StorageNode destination) {
     fullNodeIds.remove(source.getId());
-    for (NodeUtilization utilization : utilizations) {
+    for (NodeUtilization utilization : List.of(writeLoads, replicaCounts, rowCounts)) {
       utilization.addReplicas(source, group.partition(), -group.buckets().size());
       utilization.addReplicas(destination, group.partition(), group.buckets().size());
     }

@@ -44,6 +44,11 @@ record TabletGroup(Partition partition, List<Integer> buckets, List<StorageNode>
     return groups;
   }
 
+  /** Returns about how many rows one holder stores. */
+  double getRowCount() {
+    return (double) partition.rowCount() * buckets.size() / partition.layout().getBucketCount();
+  }
+
   TabletGroup getFirstHalf() {
     return new TabletGroup(partition, buckets.subList(0, Math.ceilDiv(buckets.size(), 2)), holders);
   }

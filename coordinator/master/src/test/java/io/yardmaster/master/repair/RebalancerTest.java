@@ -13,8 +13,10 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,7 @@ import org.pcollections.TreePMap;
 
 class RebalancerTest {
   private static final int BUCKET_COUNT = 4;
-  private static final NodeCapacities CAPACITIES = new NodeCapacities(40, Map.of());
+  private static final NodeCapacities CAPACITIES = new NodeCapacities(30, Map.of());
 
   @Test
   void fillsNewNodesEvenlyAndThenStops() {
@@ -69,9 +71,7 @@ class RebalancerTest {
   @Test
   void spreadsBusyPartitionsOverBalancedNodes() {
     MetadataImage image = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
-    WriteRates rates = new WriteRates(image, 0);
-    LongStream.rangeClosed(1, 4)
-        .forEach(partitionId -> rates.ratesByPartition().put(partitionId, 4));
+    WriteRates rates = createRates(image, 4, 90);
 
     MetadataImage balanced = rebalance(image, 6, rates);
 
@@ -85,21 +85,61 @@ class RebalancerTest {
   }
 
   @Test
-  void leavesYoungPartitionWithManyVersions() {
-    MetadataImage image = createImage(6, 1, _ -> 1);
-    WriteRates rates = new WriteRates(image, 0);
-    rates.ratesByPartition().put(1, 10);
+  void leavesPartitionWithManyVersionsUntilItsFirstRowsetsHaveExpired() {
+    MetadataImage image = createImage(6, 2, _ -> 1);
+    MetadataImage written = commitVersions(image, 2, 1_000);
+    WriteRates rates = createRates(image, 2, 1_000);
 
-    assertThat(planMoves(commitVersions(image, 50), 6, rates)).isNotEmpty();
-    assertThat(planMoves(commitVersions(image, 1_000), 6, rates)).isEmpty();
-    assertThat(planMoves(commitVersions(image, 20_000), 6, rates)).isNotEmpty();
+    assertThat(planMoves(image, 6, createRates(image, 2, 50))).isNotEmpty();
+    assertThat(planMoves(written, 6, rates)).isEmpty();
+    rates.advanceTo(written, TimeUnit.MINUTES.toNanos(9));
+    assertThat(planMoves(written, 6, rates)).isEmpty();
+    rates.advanceTo(written, TimeUnit.MINUTES.toNanos(13));
+    assertThat(planMoves(written, 6, rates)).isNotEmpty();
+  }
+
+  @Test
+  void defersOptionalMoveUntilLoadsHaveWrittenTwiceItsRows() {
+    MetadataImage image =
+        loadRows(
+            createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4),
+            partitionId -> partitionId <= 100 ? 1_000_000 : 0);
+    CopyBudget budget = new CopyBudget();
+    List<Integer> moveCounts = new ArrayList<>();
+
+    for (int round = 0; round < 4; round++) {
+      budget.addWrittenRows(1_000_000);
+      moveCounts.add(planMoves(image, 6, new WriteRates(image, round), budget).size());
+    }
+
+    assertThat(moveCounts).containsExactly(0, BUCKET_COUNT, 0, BUCKET_COUNT);
+  }
+
+  @Test
+  void savesNoBudgetWhileClusterIsBalanced() {
+    MetadataImage balanced = createImage(6, 200, partitionId -> partitionId <= 100 ? 1 : 4);
+    MetadataImage uneven = loadRows(balanced, partitionId -> partitionId <= 100 ? 1_000_000 : 0);
+    CopyBudget budget = new CopyBudget();
+    budget.addWrittenRows(1_000_000_000);
+
+    assertThat(planMoves(balanced, 6, new WriteRates(balanced, 0), budget)).isEmpty();
+    assertThat(planMoves(uneven, 6, new WriteRates(uneven, 0), budget)).isEmpty();
+  }
+
+  @Test
+  void fillsNewNodesAndRelievesFullOnesWithoutLoads() {
+    MetadataImage expanded = loadRows(createImage(6, 60, _ -> 1), _ -> 1_000_000);
+    MetadataImage balanced =
+        loadRows(createImage(6, 20, partitionId -> partitionId <= 10 ? 1 : 4), _ -> 1_000_000);
+
+    assertThat(planMoves(expanded, 6, new WriteRates(expanded, 0), new CopyBudget())).isNotEmpty();
+    assertThat(planMoves(balanced, 5, new WriteRates(balanced, 0), new CopyBudget())).isNotEmpty();
   }
 
   @Test
   void movesYoungPartitionOffFullNode() {
-    MetadataImage image = commitVersions(createImage(6, 1, _ -> 4), 1_000);
-    WriteRates rates = new WriteRates(image, 0);
-    rates.ratesByPartition().put(1, 10);
+    MetadataImage image = createImage(6, 1, _ -> 4);
+    WriteRates rates = createRates(image, 1, 1_000);
 
     assertThat(planMoves(image, 5, rates)).isNotEmpty().allMatch(move -> move.sourceNodeId() == 6);
   }
@@ -141,20 +181,40 @@ class RebalancerTest {
     return createImage(image.nodes(), partitions);
   }
 
-  private static MetadataImage commitVersions(MetadataImage image, int versionCount) {
-    Partition partition = image.getPartition(1);
-    for (int version = 0; version < versionCount; version++) {
-      partition = partition.withNextVersionCommitted();
+  /** Returns the rates directly after {@link #commitVersions}. */
+  private static WriteRates createRates(MetadataImage image, int partitionCount, int versionCount) {
+    WriteRates rates = new WriteRates(image, 0);
+    rates.advanceTo(commitVersions(image, partitionCount, versionCount), 0);
+    return rates;
+  }
+
+  private static MetadataImage commitVersions(
+      MetadataImage image, int partitionCount, int versionCount) {
+    PSortedMap<Long, Partition> partitions = image.partitions();
+    for (long partitionId = 1; partitionId <= partitionCount; partitionId++) {
+      Partition partition = image.getPartition(partitionId);
+      for (int version = 0; version < versionCount; version++) {
+        partition = partition.withNextVersionCommitted();
+      }
+      partitions = partitions.plus(partitionId, partition);
     }
-    return createImage(image.nodes(), image.partitions().plus(partition.id(), partition));
+    return createImage(image.nodes(), partitions);
   }
 
   private static List<Move> planMoves(MetadataImage image, int destinationCount, WriteRates rates) {
+    CopyBudget budget = new CopyBudget();
+    budget.addWrittenRows(Long.MAX_VALUE);
+    return planMoves(image, destinationCount, rates, budget);
+  }
+
+  private static List<Move> planMoves(
+      MetadataImage image, int destinationCount, WriteRates rates, CopyBudget budget) {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
     return Rebalancer.planMoves(
         new Rebalancer.ClusterView(
             image, nodes, nodes.subList(0, destinationCount), CAPACITIES, BUCKET_COUNT),
-        rates);
+        rates,
+        budget);
   }
 
   private static MetadataImage rebalance(
