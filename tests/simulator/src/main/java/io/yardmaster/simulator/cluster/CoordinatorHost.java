@@ -14,7 +14,10 @@ import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.metadata.history.MemoryStore;
+import io.yardmaster.query.dispatch.DispatchingTabletScanner;
 import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.delta.DeltaStore;
 import io.yardmaster.simulator.journal.JournalMember;
 import io.yardmaster.simulator.runtime.Host;
 import io.yardmaster.simulator.runtime.Scheduler;
@@ -40,8 +43,10 @@ public final class CoordinatorHost extends Host {
       JournalMember journal,
       VirtualTransport transport,
       ClusterContext context,
+      Admission admission,
       LoadService loads,
-      StageDispatcher dispatcher) {}
+      StageDispatcher dispatcher,
+      DeltaSource deltas) {}
 
   CoordinatorHost(
       Scheduler scheduler, String address, Settings settings, SimulatedCluster cluster) {
@@ -77,6 +82,27 @@ public final class CoordinatorHost extends Host {
                 transport,
                 meters),
             /* isServing= */ () -> true);
+
+    Admission admission =
+        new Admission(
+            context.settings(), meters, process.createEventLoop(), /* heapBytes= */ 2L << 30);
+    LoadService loads = new LoadService(context, admission, process.createEventLoop(), random);
+    StageDispatcher dispatcher =
+        new StageDispatcher(
+            settings,
+            meters,
+            transport,
+            context.health()::isNodeAlive,
+            process.createEventLoop(),
+            random);
+    EventLoop deltaLoop = process.createEventLoop();
+    DeltaSource deltas =
+        new DeltaStore(
+            context,
+            admission,
+            deltaLoop,
+            background,
+            new DispatchingTabletScanner(dispatcher, context.metadata(), deltaLoop));
     services =
         new Services(
             process,
@@ -84,21 +110,9 @@ public final class CoordinatorHost extends Host {
             journal,
             transport,
             context,
-            new LoadService(
-                context,
-                new Admission(
-                    context.settings(),
-                    context.meterRegistry(),
-                    process.createEventLoop(),
-                    /* heapBytes= */ 2L << 30),
-                process.createEventLoop(),
-                random),
-            new StageDispatcher(
-                settings,
-                meters,
-                transport,
-                context.health()::isNodeAlive,
-                process.createEventLoop(),
-                random));
+            admission,
+            loads,
+            dispatcher,
+            deltas);
   }
 }

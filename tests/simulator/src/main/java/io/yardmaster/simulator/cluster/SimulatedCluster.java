@@ -2,7 +2,11 @@ package io.yardmaster.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
@@ -21,12 +25,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts, the network and the journal of one run, with the safety checker between them. */
 public final class SimulatedCluster implements NodeHost.Peers {
@@ -99,6 +105,30 @@ public final class SimulatedCluster implements NodeHost.Peers {
 
   public MetadataImage getCommittedImage() {
     return checker.getCommittedImage();
+  }
+
+  /**
+   * Returns the rows at the partition's visible version, unless no node can read one of its
+   * tablets.
+   */
+  public Optional<Multiset<List<@Nullable Object>>> findContents(
+      Partition partition, List<Column> columns) {
+    Multiset<List<@Nullable Object>> rows = LinkedHashMultiset.create();
+    for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+      long tabletId = partition.layout().getTabletId(bucket);
+      long version = partition.getVisibleTabletVersion(bucket);
+      Optional<List<List<@Nullable Object>>> tabletRows =
+          existingNodes.stream()
+              .flatMap(node -> node.getModel().getReplicas().stream())
+              .filter(replica -> replica.getDefinition().getTabletId() == tabletId)
+              .flatMap(replica -> replica.scanVersion(version, columns).stream())
+              .findFirst();
+      if (tabletRows.isEmpty()) {
+        return Optional.empty();
+      }
+      rows.addAll(tabletRows.get());
+    }
+    return Optional.of(rows);
   }
 
   @Override

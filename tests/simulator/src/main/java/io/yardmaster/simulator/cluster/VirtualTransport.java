@@ -39,6 +39,7 @@ public final class VirtualTransport implements StorageClient, PeerClient, PeerSe
   @Override
   public CompletableFuture<Reply> call(
       String address, Lane lane, Request request, Duration timeout) {
+    scheduler.incrementCounter("node call: " + request.getBodyCase());
     return cluster.callNode(host, address, request, timeout);
   }
 
@@ -50,6 +51,7 @@ public final class VirtualTransport implements StorageClient, PeerClient, PeerSe
         server,
         timeout,
         () -> {
+          scheduler.incrementCounter("peer call: " + method.name());
           scheduler.traceEvent(host, "->", server, method.name(), request);
           return server.getServices().transport().handleRequest(method, request);
         });

@@ -1,0 +1,275 @@
+package io.yardmaster.simulator.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.delta.Delta;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The coordinators' delta stores, without random faults. */
+class DeltaStoreTest extends ScriptedFixture {
+  private static final String FRAGMENTS = "node call: EXECUTE_FRAGMENT";
+  private static final String PUSHES = "peer call: deltas.push";
+  private static final String FETCHES = "peer call: deltas.fetch";
+
+  private final DashboardWriter writer = new DashboardWriter(scheduler);
+
+  @ParameterizedTest
+  @EnumSource
+  void followsEveryKindOfWriteWithoutAGap(DashboardTable.Kind kind) {
+    createTable(kind);
+    subscribeEverywhere();
+    List<Partition> pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
+    List<Column> columns = listColumns();
+    List<Multiset<List<Object>>> contents = new ArrayList<>(List.of(readContents(columns)));
+
+    for (int round = 0; round < 100; round++) {
+      awaitResult(
+          CompletableFuture.allOf(
+              Stream.generate(
+                      () ->
+                          writer
+                              .startRandomWrite(drawCoordinator(), getTable())
+                              .exceptionally(_ -> null))
+                  .limit(scheduler.getRandom().nextInt(1, 4))
+                  .toArray(CompletableFuture<?>[]::new)));
+      pinnedVersions.add(getFirstPartition());
+      contents.add(readContents(columns));
+
+      int fromIndex = Math.max(0, contents.size() - scheduler.getRandom().nextInt(2, 5));
+      List<Delta> deltas =
+          readDeltas(drawCoordinator(), pinnedVersions.get(fromIndex), columns).orElseThrow();
+      assertThat(applyDeltas(contents.get(fromIndex), deltas)).isEqualTo(contents.getLast());
+
+      if (!columns.equals(listColumns())) {
+        columns = listColumns();
+        pinnedVersions = new ArrayList<>(List.of(getFirstPartition()));
+        contents = new ArrayList<>(List.of(readContents(columns)));
+      }
+    }
+  }
+
+  @Test
+  void suppliesAppendedRowsWithoutAnyCall() {
+    Partition start = createTable(DashboardTable.Kind.DUPLICATE);
+    subscribeEverywhere();
+    loadRows(5);
+
+    assertDeltasReachContents(start);
+
+    assertThat(scheduler.getCounters()).contains(PUSHES).doesNotContain(FRAGMENTS, FETCHES);
+  }
+
+  @Test
+  void readsBeforeImagesOnceForAllVersionsAndCoordinators() {
+    Partition start = createTable(DashboardTable.Kind.AGGREGATE);
+    subscribeEverywhere();
+    loadRows(5);
+
+    assertDeltasReachContents(start);
+
+    // Each of the three nodes has every tablet.
+    assertThat(scheduler.getCounters().count(FRAGMENTS)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void suppliesTheLoadsThatPrecededASubscription(DashboardTable.Kind kind) {
+    Partition start = createTable(kind);
+    loadRows(5);
+
+    subscribeEverywhere();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(scheduler.getCounters()).doesNotContain(PUSHES);
+    assertDeltasReachContents(start);
+  }
+
+  @Test
+  void fetchesTheVersionsFromBeforeARestart() {
+    Partition start = createTable(DashboardTable.Kind.UNIQUE);
+    subscribeEverywhere();
+    loadRows(5);
+
+    for (CoordinatorHost coordinator : cluster.getCoordinators().subList(0, 2)) {
+      coordinator.getProcess().kill();
+      coordinator.startIfDead();
+      scheduler.runFor(SETTLE_TIME);
+    }
+
+    assertDeltasReachContents(start);
+  }
+
+  @Test
+  void reportsAGapWithoutASubscription() {
+    Partition start = createTable(DashboardTable.Kind.DUPLICATE);
+    loadRows(5);
+
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+    assertThat(listReservedBytes()).containsOnly(0L);
+  }
+
+  @Test
+  void reportsAGapIfTheBeforeImagesAreUnreadable() {
+    Partition start = createTable(DashboardTable.Kind.UNIQUE);
+    subscribeEverywhere();
+    loadRows(5);
+
+    voters.forEach(node -> node.getProcess().kill());
+
+    assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+  }
+
+  @Test
+  void evictsTheOldestVersionsWhenMemoryIsShort() {
+    Partition start = createTable(DashboardTable.Kind.DUPLICATE);
+    subscribeEverywhere();
+    listBudgets().forEach(budget -> budget.reserve(budget.getFreeAmount() - 30_000));
+    loadRows(40);
+    Partition recent = getFirstPartition();
+
+    loadRows(3);
+
+    assertThat(readDeltas(getServices(), recent, listColumns()).orElseThrow()).isNotEmpty();
+    assertThat(readDeltas(getServices(), start, listColumns())).isEmpty();
+  }
+
+  @Test
+  void releasesAllMemoryAfterTheLastSubscription() {
+    Partition start = createTable(DashboardTable.Kind.UNIQUE);
+    List<DeltaSource.Subscription> subscriptions = subscribeEverywhere();
+    loadRows(5);
+    assertDeltasReachContents(start);
+    assertThat(listReservedBytes()).doesNotContain(0L);
+
+    subscriptions.forEach(DeltaSource.Subscription::close);
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(listReservedBytes()).containsOnly(0L);
+  }
+
+  @CanIgnoreReturnValue
+  private Partition createTable(DashboardTable.Kind kind) {
+    executeCommand(
+        Command.newBuilder().setCreateTable(DashboardTable.defineTable(kind, scheduler)));
+    return getFirstPartition();
+  }
+
+  @CanIgnoreReturnValue
+  private List<DeltaSource.Subscription> subscribeEverywhere() {
+    List<DeltaSource.Subscription> subscriptions =
+        cluster.getCoordinators().stream()
+            .map(host -> host.getServices().deltas().subscribe(getFirstPartition().id()))
+            .toList();
+    scheduler.runFor(STEP);
+    return subscriptions;
+  }
+
+  private void loadRows(int loadCount) {
+    for (int index = 0; index < loadCount; index++) {
+      awaitResult(writer.startPlainLoad(drawCoordinator(), getTable()));
+    }
+  }
+
+  private void assertDeltasReachContents(Partition emptyPartition) {
+    Multiset<List<Object>> expectedRows = readContents(listColumns());
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      List<Delta> deltas =
+          readDeltas(coordinator.getServices(), emptyPartition, listColumns()).orElseThrow();
+      assertThat(applyDeltas(HashMultiset.create(), deltas)).isNotEmpty().isEqualTo(expectedRows);
+    }
+  }
+
+  private Optional<List<Delta>> readDeltas(
+      CoordinatorHost.Services services, Partition from, List<Column> columns) {
+    MetadataImage image = awaitResult(services.context().metadata().awaitReadBarrier());
+    return awaitResult(
+        services
+            .deltas()
+            .readDeltas(
+                from.id(),
+                from.visibleVersion(),
+                image.getPartition(from.id()).visibleVersion(),
+                columns));
+  }
+
+  private static Multiset<List<Object>> applyDeltas(
+      Multiset<List<Object>> startRows, List<Delta> deltas) {
+    Multiset<List<Object>> rows = HashMultiset.create(startRows);
+    for (Delta delta : deltas) {
+      for (int row = 0; row < delta.removed().getRowCount(); row++) {
+        assertThat(rows.remove(delta.removed().getRow(row)))
+            .as("version=%d", delta.version())
+            .isTrue();
+      }
+      IntStream.range(0, delta.added().getRowCount())
+          .mapToObj(delta.added()::getRow)
+          .forEach(rows::add);
+    }
+    return rows;
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    for (int elapsedMillis = 0; !future.isDone() && elapsedMillis < 60_000; elapsedMillis++) {
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+    assertThat(future).isDone();
+    return future.join();
+  }
+
+  private Multiset<List<Object>> readContents(List<Column> columns) {
+    return cluster.findContents(getFirstPartition(), columns).orElseThrow();
+  }
+
+  private List<Budget> listBudgets() {
+    return Lists.transform(
+        cluster.getCoordinators(),
+        host -> host.getServices().admission().getMemory(MemoryShare.DELTAS));
+  }
+
+  private List<Long> listReservedBytes() {
+    return Lists.transform(listBudgets(), Budget::getUsedAmount);
+  }
+
+  private CoordinatorHost.Services drawCoordinator() {
+    return scheduler.drawElement(cluster.getCoordinators()).getServices();
+  }
+
+  private List<Column> listColumns() {
+    return DashboardTable.listVisibleColumns(getTable());
+  }
+
+  private Table getTable() {
+    return cluster.getCommittedImage().catalog().getTable(Tables.DATABASE, DashboardTable.NAME);
+  }
+
+  private Partition getFirstPartition() {
+    return cluster
+        .getCommittedImage()
+        .getPartition(getTable().partitions().getEntries().getFirst().id());
+  }
+}
