@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class DeltaBuilder {
   private static final Logger logger = LoggerFactory.getLogger(DeltaBuilder.class);
 
-  /** The seeks for so many keys cost as much as a scan of 130 million rows. */
+  /** The seeks for so many keys cost as much as a scan of 67 million rows. */
   private static final long MAX_ROW_COUNT = 65_536;
 
   /** Beyond so many round trips to the nodes, a reader is better served by a scan. */

@@ -42,10 +42,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySeekPlan implements TabletScanner.PlanFactory {
   /** The number of rows that take about as long to scan as one seek takes. */
-  static final long SEEK_COST_ROWS = 2048;
+  static final long SEEK_COST_ROWS = 1024;
 
   /** A node does not seek the values of a longer IN list. */
   private static final int MAX_IN_LIST_LENGTH = 1024;
+
+  /**
+   * Nor does the reference node with under 2,048 rows for each value, although that would still be
+   * faster. Twice as many allow for the error of the partition's row count.
+   */
+  private static final long MIN_ROWS_PER_IN_VALUE = 4096;
 
   private record TabletPlan(ColumnBatch keys, List<PlanNode.Scan> scans) {}
 
@@ -194,7 +200,8 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
         scans.add(createRangeSeek(leadingValues, range.getFirst(), range.getLast()));
       }
     }
-    for (List<Object> values : Lists.partition(singleValues, MAX_IN_LIST_LENGTH)) {
+    int listLength = Math.clamp(rowsPerTablet / MIN_ROWS_PER_IN_VALUE, 1, MAX_IN_LIST_LENGTH);
+    for (List<Object> values : Lists.partition(singleValues, listLength)) {
       scans.add(
           createSeek(leadingValues, ScanPlans.createCondition("in", columns, columnIndex, values)));
     }

@@ -90,7 +90,7 @@ class KeySeekPlanTest {
 
   @Test
   void readsASmallTabletInOnePass() {
-    KeySeekPlan plan = createPlan(5_000, 0, 1_000_000, 2_000_000);
+    KeySeekPlan plan = createPlan(2_000, 0, 1_000_000, 2_000_000);
 
     assertThat(listScanFunctions(plan))
         .containsExactly(List.of("equal", "greater_or_equal", "less_or_equal"));
