@@ -26,12 +26,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
- * Writes one transaction to every replica of its partitions. It proceeds on a majority per tablet
- * and finishes the other replicas in the background, so a slow node costs neither latency nor a
- * clone.
+ * Writes one transaction to every replica of the tablets that get a rowset. It proceeds on a
+ * majority per tablet and finishes the other replicas in the background, so a slow node costs
+ * neither latency nor a clone.
  */
 final class ReplicaWriter {
   /** How many chunks a live node may fall behind before a streaming load waits for it. */
@@ -53,7 +52,11 @@ final class ReplicaWriter {
 
   private final TransactionContext context;
   private final WriteRowsRequest requestTemplate;
-  private final SortedMap<Long, List<TabletWrite>> tabletsByPartition = new TreeMap<>();
+
+  /** The written tablets, by partition id and bucket. */
+  private final SortedMap<Long, SortedMap<Integer, TabletWrite>> tabletsByPartition =
+      new TreeMap<>();
+
   private final List<TabletWrite> tablets = new ArrayList<>();
   private final Map<Long, NodeWriter> nodes = new LinkedHashMap<>();
   private EventLoop.Cancellable timer;
@@ -85,7 +88,7 @@ final class ReplicaWriter {
   /**
    * Sends a chunk, after the previous one's future has completed normally.
    *
-   * @param last stages a rowset, if only an empty one, on every tablet of every written partition
+   * @param last stages the rowset of every written tablet
    * @return completes when a majority of each tablet's voting replicas has everything so far
    */
   CompletableFuture<Void> writeChunk(Chunk chunk, boolean last, long deadlineNanos) {
@@ -93,8 +96,7 @@ final class ReplicaWriter {
     updateLayouts();
     MetadataImage image = context.getImage();
     for (long partitionId : chunk.partitionIds()) {
-      tabletsByPartition.computeIfAbsent(
-          partitionId, id -> addTablets(PartitionGuard.getLivePartition(image, id)));
+      addTablets(PartitionGuard.getLivePartition(image, partitionId), chunk);
     }
     this.deadlineNanos = deadlineNanos;
     sealed = last;
@@ -135,13 +137,18 @@ final class ReplicaWriter {
   List<PartitionWrite> getPartitionWrites() {
     List<PartitionWrite> writes = new ArrayList<>();
     tabletsByPartition.forEach(
-        (partitionId, partitionTablets) ->
-            writes.add(
-                PartitionWrite.newBuilder()
-                    .setPartitionId(partitionId)
-                    .setRowCount(
-                        partitionTablets.stream().mapToLong(TabletWrite::getRowCount).sum())
-                    .build()));
+        (partitionId, partitionTablets) -> {
+          Partition partition = PartitionGuard.getLivePartition(context.getImage(), partitionId);
+          PartitionWrite.Builder write =
+              PartitionWrite.newBuilder()
+                  .setPartitionId(partitionId)
+                  .setRowCount(
+                      partitionTablets.values().stream().mapToLong(TabletWrite::getRowCount).sum());
+          if (partitionTablets.size() < partition.layout().getBucketCount()) {
+            write.addAllBuckets(partitionTablets.keySet());
+          }
+          writes.add(write.build());
+        });
     return writes;
   }
 
@@ -164,15 +171,18 @@ final class ReplicaWriter {
       }
     }
     LongSet stagedReplicaIds = getStagedReplicaIds();
-    for (long partitionId : getPartitionIds()) {
-      TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
-      for (int slot = 0; slot < layout.getSlotCount(); slot++) {
-        if (listedNodeIds.contains(layout.getNodeId(slot))
-            && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
-          evidence.addExcludedReplicaIds(layout.getReplicaId(slot));
-        }
-      }
-    }
+    tabletsByPartition.forEach(
+        (partitionId, partitionTablets) -> {
+          TabletLayout layout = PartitionGuard.getLivePartition(image, partitionId).layout();
+          for (int bucket : partitionTablets.keySet()) {
+            for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
+              if (listedNodeIds.contains(layout.getNodeId(slot))
+                  && !stagedReplicaIds.contains(layout.getReplicaId(slot))) {
+                evidence.addExcludedReplicaIds(layout.getReplicaId(slot));
+              }
+            }
+          }
+        });
     return evidence.build();
   }
 
@@ -194,7 +204,7 @@ final class ReplicaWriter {
         (partitionId, partitionTablets) -> {
           Partition partition = image.partitions().get(partitionId);
           if (partition != null) {
-            partitionTablets.forEach(tablet -> tablet.updateLayout(partition.layout()));
+            partitionTablets.values().forEach(tablet -> tablet.updateLayout(partition.layout()));
           }
         });
   }
@@ -205,20 +215,36 @@ final class ReplicaWriter {
     Set<Long> partitionIds =
         Maps.filterValues(
                 tabletsByPartition,
-                partition -> !partition.stream().allMatch(TabletWrite::survivesMove))
+                partition -> !partition.values().stream().allMatch(TabletWrite::survivesMove))
             .keySet();
     if (!partitionIds.isEmpty()) {
       context.cluster().master().pinReplicas(partitionIds, PIN_INTERVAL);
     }
   }
 
-  private List<TabletWrite> addTablets(Partition partition) {
-    List<TabletWrite> added =
-        IntStream.range(0, partition.layout().getBucketCount())
-            .mapToObj(bucket -> new TabletWrite(partition, bucket))
-            .toList();
-    tablets.addAll(added);
-    return added;
+  /** Tablets that share a version counter each need a rowset, if only an empty one (W2, P2). */
+  private void addTablets(Partition partition, Chunk chunk) {
+    Map<Integer, TabletWrite> partitionTablets =
+        tabletsByPartition.computeIfAbsent(partition.id(), _ -> new TreeMap<>());
+    int lastBucket = partition.layout().getBucketCount() - 1;
+    for (int bucket = 0; bucket <= lastBucket; bucket++) {
+      // A commit that lists no bucket means all of them.
+      boolean needsRowset =
+          !partition.hasTabletCounters()
+              || hasContent(chunk, partition.id(), bucket)
+              || (bucket == lastBucket && partitionTablets.isEmpty());
+      if (needsRowset && !partitionTablets.containsKey(bucket)) {
+        TabletWrite tablet = new TabletWrite(partition, bucket);
+        partitionTablets.put(bucket, tablet);
+        tablets.add(tablet);
+      }
+    }
+  }
+
+  private static boolean hasContent(Chunk chunk, long partitionId, int bucket) {
+    WriteItem.Builder item = WriteItem.newBuilder();
+    chunk.setContent(partitionId, bucket, item);
+    return item.hasBatch() || item.hasDeletePredicate();
   }
 
   private void sendChunk(Chunk chunk, Predicate<TabletWrite> requiresItem) {
