@@ -12,8 +12,8 @@ collector's. Elapsed times were up to 12 times longer. Shared caches inflate CPU
 ```sh
 bin/yardmaster --help && bin/mvn -pl :master -am test-compile
 run() { java -XX:+UseCompactObjectHeaders -Xmx1g -cp 'coordinator/master/target/test-classes:distribution/target/lib/*' "$@"; }
-run io.yardmaster.master.scale.ImageBenchmark scratch/image TARGET
-run io.yardmaster.master.repair.ReportBenchmark scratch/reports TARGET 4
+run io.yardmaster.master.scale.ImageBenchmark scratch/image TARGET false
+run io.yardmaster.master.repair.ReportBenchmark scratch/reports TARGET 4 false
 run io.yardmaster.master.scale.LabelIndexBenchmark scratch/labels 50000000   # writes 2.9 GB in 3.5 minutes of CPU
 run io.yardmaster.master.scale.LabelIndexBenchmark scratch/labels            # measures
 ```

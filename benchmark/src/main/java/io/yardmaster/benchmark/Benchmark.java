@@ -237,6 +237,7 @@ final class Benchmark implements AutoCloseable {
       script.playEvents(traffic);
 
       List<NodeMonitor.Sample> samples = monitor.getSamples();
+      Map<String, Long> nodeTotals = monitor.getTotals();
       Map<String, ResourceMeter.Usage> usage =
           new TreeMap<>(Maps.transformValues(meters, ResourceMeter::measureUsage));
       TrafficResult result = traffic.stop(Duration.ofSeconds(options.drainSeconds));
@@ -249,6 +250,7 @@ final class Benchmark implements AutoCloseable {
       report.putSection(
           "cache_hit_rate",
           CacheCounters.fetch(deployment.coordinators()).computeHitRateSince(initialCacheCounters));
+      report.putSection("node_counters", nodeTotals);
       report.putSection("resources", usage);
       report.putFootprints(coordinatorMonitor.getSamples());
       return Timeline.of(result, samples, coordinatorMonitor.getSamples());

@@ -1,23 +1,27 @@
 package io.yardmaster.benchmark.report;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.yardmaster.protocol.GetCountersReply;
 import io.yardmaster.testing.NodeProbe;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Samples the storage nodes once a second, each from its own thread, so a paused one delays none.
  */
 public final class NodeMonitor implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final String PUBLISHED_ROWSETS = "published_rowsets";
+  private static final String COMPACTED_ROWSETS = "compacted_rowsets";
 
   /** The rowset totals count from the start of the monitor. */
   public record Sample(
@@ -25,8 +29,7 @@ public final class NodeMonitor implements AutoCloseable {
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<NodeProbe, Integer> highestRowsetCounts = new ConcurrentHashMap<>();
-  private final LongAdder publishedRowsetCount = new LongAdder();
-  private final LongAdder compactedRowsetCount = new LongAdder();
+  private final AtomicLongMap<String> totals = AtomicLongMap.create();
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>(List.of(new Sample(0, 0, 0)));
 
   public NodeMonitor(List<NodeProbe> probes) {
@@ -42,6 +45,11 @@ public final class NodeMonitor implements AutoCloseable {
     return List.copyOf(samples);
   }
 
+  /** Returns the rowsets, fsyncs and calls by method of all nodes since the monitor's start. */
+  public Map<String, Long> getTotals() {
+    return new TreeMap<>(totals.asMap());
+  }
+
   @Override
   public void close() {
     threads.shutdownNow();
@@ -53,25 +61,36 @@ public final class NodeMonitor implements AutoCloseable {
       samples.add(
           new Sample(
               highestRowsetCounts.values().stream().reduce(0, Math::max),
-              publishedRowsetCount.sum(),
-              compactedRowsetCount.sum()));
+              totals.get(PUBLISHED_ROWSETS),
+              totals.get(COMPACTED_ROWSETS)));
     }
+  }
+
+  private static Map<String, Long> indexCounters(GetCountersReply reply) {
+    Map<String, Long> counters = new HashMap<>();
+    counters.put(PUBLISHED_ROWSETS, reply.getPublishedRowsetCount());
+    counters.put(COMPACTED_ROWSETS, reply.getCompactedRowsetCount());
+    counters.put("fsyncs", reply.getFsyncCount());
+    reply
+        .getRequestCountsList()
+        .forEach(calls -> counters.merge(calls.getMethod(), calls.getCount(), Long::sum));
+    return counters;
   }
 
   /** {@code offset} spreads the calls, which would otherwise wake all nodes in the same instant. */
   private Void pollNode(NodeProbe probe, Duration offset) throws InterruptedException {
     Thread.sleep(offset);
-    GetCountersReply previous = null;
+    Map<String, Long> previous = null;
     while (true) {
       try {
         highestRowsetCounts.put(probe, probe.fetchNodeInfo().getHighestRowsetCount());
-        GetCountersReply counters = probe.fetchCounters();
+        Map<String, Long> counters = indexCounters(probe.fetchCounters());
         if (previous != null) {
           // A restart resets the counters.
-          publishedRowsetCount.add(
-              Math.max(0, counters.getPublishedRowsetCount() - previous.getPublishedRowsetCount()));
-          compactedRowsetCount.add(
-              Math.max(0, counters.getCompactedRowsetCount() - previous.getCompactedRowsetCount()));
+          for (Map.Entry<String, Long> counter : counters.entrySet()) {
+            long increase = counter.getValue() - previous.getOrDefault(counter.getKey(), 0L);
+            totals.addAndGet(counter.getKey(), Math.max(0, increase));
+          }
         }
         previous = counters;
       } catch (IOException e) {

@@ -23,8 +23,8 @@ import java.util.TreeMap;
 /**
  * Measures the CPU time to decode tablet reports and compare them with an image (G6).
  *
- * <p>Arguments: a scratch directory, CUSTOMER or TARGET, and placement_group_size. See
- * journal/metadata-scale.md.
+ * <p>Arguments: a scratch directory, CUSTOMER or TARGET, placement_group_size and
+ * tablet_version_counters. See journal/metadata-scale.md.
  */
 final class ReportBenchmark {
   private static final int REPORT_COUNT = 300;
@@ -35,8 +35,9 @@ final class ReportBenchmark {
   static void main(String[] arguments) throws IOException {
     try (RocksDbStore store = new RocksDbStore(Path.of(arguments[0], "history"))) {
       MetadataStateMachine stateMachine = new MetadataStateMachine(store);
-      new SyntheticJournal(stateMachine)
-          .createCluster(ClusterSize.valueOf(arguments[1]), Integer.parseInt(arguments[2]));
+      SyntheticJournal journal = new SyntheticJournal(stateMachine);
+      journal.setTabletCounters(Boolean.parseBoolean(arguments[3]));
+      journal.createCluster(ClusterSize.valueOf(arguments[1]), Integer.parseInt(arguments[2]));
       measureReports(stateMachine.getImage());
     }
   }

@@ -11,7 +11,8 @@ import java.nio.file.Path;
 /**
  * Measures the heap of an image, and the time to write and load its snapshot (G9).
  *
- * <p>Arguments: a scratch directory, and CUSTOMER or TARGET. See journal/metadata-scale.md.
+ * <p>Arguments: a scratch directory, CUSTOMER or TARGET, and tablet_version_counters. See
+ * journal/metadata-scale.md.
  */
 final class ImageBenchmark {
   private static final int ROUND_COUNT = 3;
@@ -23,6 +24,7 @@ final class ImageBenchmark {
     try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
       MetadataStateMachine stateMachine = new MetadataStateMachine(store);
       SyntheticJournal journal = new SyntheticJournal(stateMachine);
+      journal.setTabletCounters(Boolean.parseBoolean(arguments[2]));
       double emptyMegabytes = Cost.measureHeapMegabytes();
       journal.createCluster(ClusterSize.valueOf(arguments[1]), /* groupSize= */ 1);
       // The first round has the image that replay built, and the later ones a loaded image.

@@ -53,11 +53,19 @@ public final class SyntheticJournal {
   private final SplittableRandom random = new SplittableRandom(1);
   private long nextTxnId;
 
+  private boolean hasTabletCounters;
+
   public SyntheticJournal(MetadataStateMachine stateMachine) {
     this.stateMachine = stateMachine;
     CommandRecord.Builder record = CommandRecord.newBuilder();
     record.getCommandBuilder().getOpenIdBlockBuilder().setCoordinatorAddress("coordinator:9010");
     nextTxnId = applyCommand(record).getObjectId();
+  }
+
+  /** Selects the layout of later tables. Both are measured at the same feature level. */
+  public void setTabletCounters(boolean enabled) {
+    applyRecord(JournalRecord.newBuilder().setRaiseFeatureLevel(FeatureLevel.HIGHEST));
+    hasTabletCounters = enabled;
   }
 
   /** Places each {@code groupSize} buckets on random nodes. 1 is the costliest case. */
@@ -90,15 +98,16 @@ public final class SyntheticJournal {
       for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
         int slot = layout.findSlot(bucket, nodeId);
         if (slot >= 0) {
+          long version = partition.getVisibleTabletVersion(bucket);
           report
               .addReplicasBuilder()
               .setTableId(partition.tableId())
-              .setPartitionId(partition.id())
+              .setPartitionId(partition.getStoragePartitionId(bucket))
               .setTabletId(layout.getTabletId(bucket))
               .setReplicaId(layout.getReplicaId(slot))
-              .setContiguousVersion(partition.visibleVersion())
-              .setMaxVersion(partition.visibleVersion())
-              .setCompactionLimit(partition.visibleVersion())
+              .setContiguousVersion(version)
+              .setMaxVersion(version)
+              .setCompactionLimit(version)
               .setRowsetCount(3)
               .setRowCount(25_000_000)
               .setSizeBytes(2_000_000_000);
@@ -110,14 +119,24 @@ public final class SyntheticJournal {
 
   /** Applies the two entries of one load: its commit, and its visibility. */
   public void applyLoad(Partition partition, String label) {
+    applyLoad(partition, label, /* buckets= */ List.of());
+  }
+
+  public void applyLoad(Partition partition, String label, List<Integer> buckets) {
     MetadataImage image = stateMachine.getImage();
     Commit.Builder commit =
         Commit.newBuilder().setTxnId(nextTxnId++).setTableId(partition.tableId());
     commit.addLabelsBuilder().setLabel(label);
-    commit.addPartitionsBuilder().setPartitionId(partition.id()).setRowCount(60);
+    commit
+        .addPartitionsBuilder()
+        .setPartitionId(partition.id())
+        .setRowCount(60)
+        .addAllBuckets(buckets);
     StagedReplicas.Builder staged = commit.getStagedBuilder().setReplicaIdLimit(image.nextId());
-    IntStream.range(0, partition.layout().getSlotCount())
-        .mapToLong(partition.layout()::getNodeId)
+    TabletLayout layout = partition.layout();
+    IntStream.of(partition.listWrittenBuckets(commit.getPartitions(0)))
+        .flatMap(bucket -> IntStream.range(layout.getFirstSlot(bucket), layout.getEndSlot(bucket)))
+        .mapToLong(layout::getNodeId)
         .distinct()
         .mapToObj(image::getNode)
         .forEach(
@@ -152,7 +171,10 @@ public final class SyntheticJournal {
           .addValuesBuilder()
           .setIntegerValue(day);
       Placement.Builder placement =
-          record.addPlacementsBuilder().setReplicationFactor(REPLICATION_FACTOR);
+          record
+              .addPlacementsBuilder()
+              .setTabletCounters(hasTabletCounters)
+              .setReplicationFactor(REPLICATION_FACTOR);
       for (int bucket = 0; bucket < bucketCount; bucket += groupSize) {
         List<Long> nodeIds =
             random.longs(1, nodeCount + 1L).distinct().limit(REPLICATION_FACTOR).boxed().toList();
