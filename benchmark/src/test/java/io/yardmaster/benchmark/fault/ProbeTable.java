@@ -49,6 +49,14 @@ record ProbeTable(String name) {
     return reply.path("TxnId").asLong();
   }
 
+  /** Adds so many rows to the partition {@code low} that the load is staged on the nodes. */
+  long preCommitLargeLoad(CoordinatorClient client, String label, long... ids) {
+    return preCommitLoad(
+        client,
+        label,
+        LongStream.concat(LongStream.range(-10_000, 0), LongStream.of(ids)).toArray());
+  }
+
   /** Commits a two-phase load, and returns the message of the reply. */
   static String commitLoad(CoordinatorClient client, long transactionId) {
     return client

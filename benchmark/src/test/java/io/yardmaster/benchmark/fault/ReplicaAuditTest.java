@@ -28,8 +28,8 @@ class ReplicaAuditTest {
       LocalCluster cluster = testCluster.getCluster();
       List<Member> nodes = cluster.getNodes();
       ProbeTable table = ProbeTable.create(testCluster.getClient(0), "t");
-      long firstId = table.preCommitLoad(testCluster.getClient(0), "first", 1, 2, 3);
-      long secondId = table.preCommitLoad(testCluster.getClient(0), "second", 1, 2, 4);
+      long firstId = table.preCommitLargeLoad(testCluster.getClient(0), "first", 1, 2, 3);
+      long secondId = table.preCommitLargeLoad(testCluster.getClient(0), "second", 1, 2, 4);
       assertThat(new ReplicaAudit(nodes).verifyRepair(Duration.ZERO)).isEmpty();
       cluster.getProcess(cluster.waitForMaster()).kill();
 

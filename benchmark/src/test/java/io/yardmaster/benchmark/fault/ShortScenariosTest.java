@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -88,6 +89,40 @@ class ShortScenariosTest {
   }
 
   @Test
+  void commitsCheckpointOnceWhenMasterDiesAmongItsCommits() {
+    int writerCount = 200;
+    List<CoordinatorClient> clients = loaded.getClients();
+    ProbeTable table = ProbeTable.create(clients.getFirst(), "t");
+    List<Long> transactionIds =
+        Concurrency.runTasks(
+            writerCount, id -> table.preCommitLoad(clients.get(id % 3), "load-" + id, id));
+    Member master = loaded.cluster.waitForMaster();
+    CoordinatorClient survivor = loaded.getFollowers().getFirst().client();
+    AtomicBoolean masterKilled = new AtomicBoolean();
+
+    Concurrency.runTasks(
+        writerCount,
+        id ->
+            catchException(
+                () -> {
+                  commitLoad(clients.get(id % 3), transactionIds.get(id));
+                  if (!masterKilled.getAndSet(true)) {
+                    loaded.faults.killMember(master);
+                  }
+                }));
+    List<String> replies =
+        Concurrency.runTasks(writerCount, id -> commitLoad(survivor, transactionIds.get(id)));
+    loaded.cluster.start();
+
+    assertThat(replies)
+        .allMatch(reply -> reply.matches(".*(commit successfully|is already VISIBLE).*"));
+    assertThat(table.selectIds(survivor))
+        .isEqualTo(LongStream.range(0, writerCount).boxed().toList());
+    assertThat(survivor.executeSql("SHOW PARTITIONS FROM " + table))
+        .allMatch(row -> Long.parseLong(row.get("VisibleVersion")) < writerCount / 4);
+  }
+
+  @Test
   void commitsPreCommittedLoadsAfterRestarts() {
     Member receiver = loaded.getFollowers().getFirst();
     ProbeTable table = ProbeTable.create(receiver.client(), "t");
@@ -114,7 +149,7 @@ class ShortScenariosTest {
   void finishesCommittedLoadWhosePartitionIsRemoved(String statement, int expectedRowCount) {
     CoordinatorClient client = loaded.getFollowers().getFirst().client();
     ProbeTable table = ProbeTable.create(client, "t");
-    long transactionId = table.preCommitLoad(client, "spanning", 1, ProbeTable.HIGH_ID);
+    long transactionId = table.preCommitLargeLoad(client, "spanning", 1, ProbeTable.HIGH_ID);
 
     CompletableFuture<?> removal;
     try (Fault _ =

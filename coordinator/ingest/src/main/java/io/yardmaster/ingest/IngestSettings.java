@@ -21,6 +21,12 @@ public final class IngestSettings {
           "load_precommit_timeout",
           "3d",
           "Time after which a pre-committed two-phase load is aborted, unless its timeout header is longer.");
+  public static final Setting<Long> MAX_JOURNALED_LOAD_BYTES =
+      Setting.ofBytes(
+          "max_journaled_load_bytes",
+          "64KiB",
+          "Encoded size up to which a two-phase load is pre-committed in the journal, and shares a version at its commit. A larger one is staged on the nodes.");
+
   public static final Setting<Duration> MAX_LOAD_QUEUE_DELAY =
       Setting.ofDuration(
           "max_load_queue_delay",
@@ -44,6 +50,7 @@ public final class IngestSettings {
           LOAD_COMMIT_TIMEOUT,
           LOAD_PUBLISH_TIMEOUT,
           LOAD_PRECOMMIT_TIMEOUT,
+          MAX_JOURNALED_LOAD_BYTES,
           MAX_LOAD_QUEUE_DELAY,
           MAX_CONCURRENT_LOAD_GROUPS,
           MAX_AUTOMATIC_PARTITIONS);

@@ -22,8 +22,11 @@ import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
+import io.yardmaster.ingest.transaction.JournalPrecommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
+import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
@@ -54,6 +57,8 @@ public final class LoadService {
   private final GroupCommitter groupCommitter;
 
   private final LoadForwarder forwarder;
+  private final JournalPrecommitter precommitter;
+  private final SecondPhaseCommitter secondPhaseCommitter;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
   private final LoadMetrics metrics;
@@ -83,7 +88,11 @@ public final class LoadService {
             context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
     groupCommitter = new GroupCommitter(context, lookup, budget);
-    forwarder = new LoadForwarder(context, groupCommitter, this::commitForwardedLoad);
+    forwarder =
+        new LoadForwarder(context, groupCommitter, load -> commitDecodedLoad(load, groupCommitter));
+    precommitter = new JournalPrecommitter(context, directCommitter);
+    secondPhaseCommitter =
+        new SecondPhaseCommitter(context, load -> commitDecodedLoad(load, forwarder), this.random);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -138,6 +147,10 @@ public final class LoadService {
     return activeLabels.contains(new LabelKey(databaseId, label));
   }
 
+  public SecondPhaseCommitter getSecondPhaseCommitter() {
+    return secondPhaseCommitter;
+  }
+
   public TransactionContext getTransactionContext() {
     return context;
   }
@@ -166,7 +179,7 @@ public final class LoadService {
       return mayOverflowSum
           ? new CheckedStream(lookup, load.schema(), load.options(), Optional.empty())
               .commit(load.rows(), load.label(), load::deadlineNanos)
-          : directCommitter.commitLoad(load);
+          : precommitter.commitLoad(load);
     }
     // A group repeats its lookup after a conflict.
     boolean needsLookup =
@@ -174,10 +187,12 @@ public final class LoadService {
     return (needsLookup ? groupCommitter : directCommitter).commitLoad(load);
   }
 
-  private CompletableFuture<LoadResult> commitForwardedLoad(BufferedLoad load) {
+  /** For rows from a peer or from the journal, which no {@link Load} has reserved memory for. */
+  private CompletableFuture<LoadResult> commitDecodedLoad(
+      BufferedLoad load, LoadCommitter committer) {
     LoadMemory memory =
         memoryFactory.reserveForwardedRows(load.schema().tableId(), load.rows().byteCount());
-    return groupCommitter.commitLoad(load).whenComplete((_, _) -> memory.release());
+    return committer.commitLoad(load).whenComplete((_, _) -> memory.release());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -37,6 +37,7 @@ class SimulationTest {
             "load: COMMITTED",
             "second phase: VISIBLE",
             "second phase: every copy lost",
+            "journaled pre-commit: shared a version",
             "query: key overwritten",
             "admin request: HOLD_COMMITS_TABLE_ID",
             "feature level: raised with data");

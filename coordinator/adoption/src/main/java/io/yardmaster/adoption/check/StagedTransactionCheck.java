@@ -3,6 +3,7 @@ package io.yardmaster.adoption.check;
 import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -31,8 +32,8 @@ final class StagedTransactionCheck {
                       .computeIfAbsent(txnId, _ -> new ArrayList<>())
                       .add(observed));
     }
-    target
-        .transactions()
+    target.transactions().stream()
+        .filter(transaction -> !JournaledPrecommits.isJournaled(transaction))
         .forEach(
             transaction ->
                 checkUnfinished(transaction.getStatus(), target.listPartitions(transaction)));

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -53,7 +54,10 @@ final class VersionRecovery {
           || committedTxnIds.contains(status.getTxnId())) {
         continue;
       }
-      if (listed.listPartitions(transaction).stream()
+      if (JournaledPrecommits.isJournaled(transaction)) {
+        precommitted.add(transaction);
+        reportPossibleCommit(transaction);
+      } else if (listed.listPartitions(transaction).stream()
           .allMatch(
               observed ->
                   observed.isStagedInEveryBucket(status.getTxnId())
@@ -68,6 +72,19 @@ final class VersionRecovery {
       }
     }
     return new TargetState(partitions, precommitted, versionsByPartition, lostTxnIds);
+  }
+
+  /** A journaled pre-commit is written under another txn_id, so any later version may hold it. */
+  private void reportPossibleCommit(UnfinishedTransaction precommit) {
+    if (listed.listPartitions(precommit).stream()
+        .flatMap(VersionRecovery::streamNewRowsets)
+        .findAny()
+        .isPresent()) {
+      findings.add(
+          Kind.AMBIGUOUS_TRANSACTION.createFinding(
+              "txn_id=%d with label=%s may have committed after the export. It stays pre-committed: abort it if its rows are in the table",
+              precommit.getStatus().getTxnId(), precommit.getStatus().getFirstLabel()));
+    }
   }
 
   /** If two replicas disagree about a version, {@link VersionCheck} reports it. */

@@ -26,6 +26,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.statement.definition.TablePrinter;
 import io.yardmaster.statement.support.Tables;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,7 +130,9 @@ record ManifestEncoder(MetadataImage image) {
         status.getPartitionsList().stream()
             .filter(write -> image.partitions().containsKey(write.getPartitionId()))
             .map(write -> new VersionEntry(write.getPartitionId(), write.getVersion()))
-            .toList());
+            .toList(),
+        Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
+        transaction.getPrecommitTxnIdsList());
   }
 
   private long getDropTimeMillis(long objectId) {

@@ -84,7 +84,9 @@ sealed interface ManifestLine {
       long tableId,
       String label,
       long precommitTimeoutMillis,
-      List<VersionEntry> partitions)
+      List<VersionEntry> partitions,
+      String rows,
+      List<Long> precommitTxnIds)
       implements ManifestLine {}
 
   record VersionEntry(long id, long version) {}

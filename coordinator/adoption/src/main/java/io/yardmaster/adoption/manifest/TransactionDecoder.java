@@ -4,20 +4,29 @@ import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.JournaledRows;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.ColumnBatch;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -64,12 +73,45 @@ final class TransactionDecoder {
           entry.id());
       status.addPartitionsBuilder().setPartitionId(entry.id()).setVersion(entry.version());
     }
+    ByteString rows = ByteString.copyFrom(Base64.getDecoder().decode(line.rows()));
+    if (!rows.isEmpty()) {
+      setRowCounts(status, rows);
+    }
+    checkValid(
+        isCommitted ? rows.isEmpty() : line.precommitTxnIds().isEmpty(),
+        "txn_id=%d may have rows only if it is pre-committed, and precommit_txn_ids only if it is committed",
+        line.txnId());
     transactions.put(
         line.txnId(),
         UnfinishedTransaction.newBuilder()
             .setStatus(status)
+            .setRows(rows)
+            .addAllPrecommitTxnIds(line.precommitTxnIds())
             .setPrecommitTimeoutMillis(line.precommitTimeoutMillis())
             .build());
+  }
+
+  private void setRowCounts(TransactionStatus.Builder status, ByteString rows) {
+    Map<Long, ColumnBatch> batches;
+    try {
+      batches =
+          Maps.filterKeys(
+              JournaledRows.parseFrom(rows).getBatchesByPartitionIdMap(), partitions::containsKey);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("Cannot parse the rows of txn_id=" + status.getTxnId(), e);
+    }
+    checkValid(
+        batches
+            .keySet()
+            .equals(
+                Set.copyOf(
+                    Lists.transform(status.getPartitionsList(), PartitionWrite::getPartitionId))),
+        "txn_id=%d must list the partitions of its rows, %s",
+        status.getTxnId(),
+        batches.keySet());
+    for (PartitionWrite.Builder write : status.getPartitionsBuilderList()) {
+      write.setRowCount(requireNonNull(batches.get(write.getPartitionId())).getRowCount());
+    }
   }
 
   /**

@@ -8,8 +8,8 @@ import io.yardmaster.ingest.proto.ForwardedLoad;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.PhaseTimes;
-import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Feature;
@@ -46,14 +46,10 @@ final class ForwardedLoads {
             load.getColumnsList(),
             load.getPartial(),
             load.getDistributionColumnIdsList());
-    RowBuffer buffer = new RowBuffer(schema);
-    load.getBatchesByPartitionIdMap()
-        .forEach(
-            (partitionId, batch) ->
-                buffer.appendRows(partitionId, BatchCodec.decode(batch, schema.getTypes())));
+
     return new BufferedLoad(
         schema,
-        buffer.takeRows(),
+        PartitionedRows.decode(schema, load.getBatchesByPartitionIdMap()),
         load.getLabel(),
         CommitOptions.UNCONDITIONAL,
         context.createDeadline(Duration.ofMillis(load.getTimeoutMillis())),

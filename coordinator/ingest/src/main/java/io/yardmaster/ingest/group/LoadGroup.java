@@ -55,6 +55,11 @@ final class LoadGroup {
     return getFirstLoad().load().newKeyTime() != null;
   }
 
+  /** Returns whether the loads are the second phases of journaled pre-commits. */
+  boolean isSecondPhase() {
+    return getFirstLoad().load().isSecondPhase();
+  }
+
   boolean overlapsPartitions(Set<Long> otherPartitionIds) {
     return !Collections.disjoint(partitionIds, otherPartitionIds);
   }
@@ -71,6 +76,7 @@ final class LoadGroup {
     return !full
         && overlapsPartitions(queued.load().getPartitionIds())
         && getSchema().equals(queued.load().schema())
+        && isSecondPhase() == queued.load().isSecondPhase()
         && hasNewKeyTime() == (queued.load().newKeyTime() != null)
         && (!retried || partitionIds.equals(queued.load().getPartitionIds()));
   }

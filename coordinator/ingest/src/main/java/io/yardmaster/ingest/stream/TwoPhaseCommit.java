@@ -1,10 +1,10 @@
 package io.yardmaster.ingest.stream;
 
-import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -21,12 +21,12 @@ public final class TwoPhaseCommit {
 
   private final MasterClient master;
   private final Duration commitTimeout;
-  private final Duration publishTimeout;
+  private final SecondPhaseCommitter committer;
 
-  public TwoPhaseCommit(ClusterContext cluster) {
-    master = cluster.master();
-    commitTimeout = cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT);
-    publishTimeout = cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT);
+  public TwoPhaseCommit(LoadService loads) {
+    master = loads.getTransactionContext().cluster().master();
+    commitTimeout = loads.getTransactionContext().commitTimeout();
+    committer = loads.getSecondPhaseCommitter();
   }
 
   /** Commits, and waits up to the publish timeout until the rows are visible. */
@@ -36,21 +36,13 @@ public final class TwoPhaseCommit {
         before.getState() == TransactionState.PRECOMMITTED
             ? "commit successfully."
             : "is already %s, not pre-committed.".formatted(before.getState());
-    return master
-        .commitPrecommitted(txnId, commitTimeout)
-        .thenCompose(
+    return committer
+        .commitTransaction(txnId)
+        .thenApply(
             status ->
                 status.getState() == TransactionState.ABORTED
-                    ? CompletableFuture.completedFuture(describeEarlierAbort(false, status))
-                    : master
-                        .awaitVisible(txnId, publishTimeout)
-                        .thenApply(
-                            visible ->
-                                createResult(
-                                    true,
-                                    txnId,
-                                    outcome,
-                                    visible ? TransactionState.VISIBLE : status.getState())))
+                    ? describeEarlierAbort(false, status)
+                    : createResult(true, txnId, outcome, status.getState()))
         .exceptionally(TwoPhaseCommit::describeRefusal);
   }
 

@@ -22,6 +22,13 @@ public record BufferedLoad(
     return rows.batches().keySet();
   }
 
+  /**
+   * Returns whether its rows are those of a journaled pre-commit, and so have passed all checks.
+   */
+  public boolean isSecondPhase() {
+    return label.getPrecommitTxnId() != 0;
+  }
+
   public LabelKey getLabelKey() {
     return new LabelKey(schema.databaseId(), label.getLabel());
   }

@@ -99,8 +99,7 @@ public sealed interface Chunk {
           hasDeleteMarker(schema, rows, image));
     }
 
-    private static boolean hasDeleteMarker(
-        WriteSchema schema, PartitionedRows rows, MetadataImage image) {
+    static boolean hasDeleteMarker(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
       int markerIndex =
           image
               .catalog()

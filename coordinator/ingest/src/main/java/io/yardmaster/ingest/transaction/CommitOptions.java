@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.transaction;
 
+import com.google.common.collect.Comparators;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +29,13 @@ public record CommitOptions(
 
   public CommitOptions withKeysReadIndex(long journalIndex) {
     return new CommitOptions(twoPhase, minPrecommitTimeout, readVersions, journalIndex);
+  }
+
+  /** Returns {@code Commit.precommit_timeout_millis}. */
+  long getPrecommitTimeoutMillis(Duration defaultTimeout) {
+    return twoPhase
+        ? Math.max(1, Comparators.max(defaultTimeout, minPrecommitTimeout).toMillis())
+        : 0;
   }
 
   CommitOptions withReadVersions(List<PartitionVersion> versions) {

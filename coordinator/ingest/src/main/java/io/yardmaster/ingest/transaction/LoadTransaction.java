@@ -70,20 +70,24 @@ public final class LoadTransaction {
   /** Can be called on any thread. */
   static CompletableFuture<LoadTransaction> begin(
       TransactionContext context, Kind kind, WriteSchema schema) {
+    return allocateTxnId(context)
+        .thenApplyAsync(txnId -> new LoadTransaction(context, kind, schema, txnId), context.loop());
+  }
+
+  static CompletableFuture<Long> allocateTxnId(TransactionContext context) {
     CompletableFuture<Long> allocation = context.cluster().master().allocateTxnId().copy();
     if (!allocation.isDone()) {
       context.loop().schedule(context.commitTimeout(), () -> allocation.cancel(false));
     }
-    return allocation.handleAsync(
+    return allocation.handle(
         (txnId, failure) -> {
           if (failure != null) {
             // Whatever became of the id block, nothing of the load has been written.
             throw new YardmasterException(
                 ErrorCode.UNAVAILABLE, "No master has granted a block of txn_ids", failure);
           }
-          return new LoadTransaction(context, kind, schema, txnId);
-        },
-        context.loop());
+          return txnId;
+        });
   }
 
   /** Commits the rows of several loads in one new transaction. Never throws. */
@@ -203,8 +207,7 @@ public final class LoadTransaction {
       List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
     context.loop().checkThread();
     context.guard().checkPartitions(writer.getPartitionIds());
-    Duration precommitTimeout =
-        Comparators.max(context.precommitTimeout(), options.minPrecommitTimeout());
+
     Commit commit =
         Commit.newBuilder()
             .setTxnId(txnId)
@@ -215,17 +218,31 @@ public final class LoadTransaction {
                     writer.getPartitionWrites(), write -> describeWrite(write, options)))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
-                options.twoPhase() ? Math.max(1, precommitTimeout.toMillis()) : 0)
+                options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions())
             .build();
     ended = true;
     commitStartNanos = context.loop().nanoTime();
+    return proposeCommit(context, commit, deadlineNanos)
+        .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
+  }
+
+  /** Returns the journal's decision, or fails with {@code OUTCOME_UNKNOWN}. */
+  static CompletableFuture<Outcome> proposeCommit(
+      TransactionContext context, Commit commit, long deadlineNanos) {
     return context
         .cluster()
         .master()
         .commit(
             commit, Comparators.max(context.getRemainingTime(deadlineNanos), MIN_COMMIT_TIMEOUT))
-        .handleAsync((outcome, failure) -> handleOutcome(commit, outcome, failure), context.loop());
+        .exceptionally(
+            failure -> {
+              throw new YardmasterException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "The outcome of txnId=%d is unknown: %s"
+                      .formatted(commit.getTxnId(), YardmasterException.from(failure).getMessage()),
+                  failure);
+            });
   }
 
   /** Adds what replay checks against other writes, as far as the feature level allows. */
@@ -252,11 +269,7 @@ public final class LoadTransaction {
       } else {
         sendAbort("the commit timed out");
       }
-      throw new YardmasterException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The outcome of txnId=%d is unknown: %s"
-              .formatted(txnId, YardmasterException.from(failure).getMessage()),
-          failure);
+      throw YardmasterException.from(failure);
     }
     TransactionStatus status = outcome.getTransaction();
     if (status.getState() == TransactionState.ABORTED) {

@@ -82,9 +82,18 @@ public record TransactionContext(
     return CompletableFuture.supplyAsync(action, loop).thenCompose(future -> future);
   }
 
-  /** Returns the result for {@code attempt} if the local index shows its label as taken. */
+  /**
+   * Returns the result for {@code attempt} if the local index shows its label as taken or, for a
+   * second phase, its pre-commit as decided.
+   */
   public Optional<CompletableFuture<LoadResult>> findEarlierResult(
       long databaseId, LoadLabel attempt) {
+    long precommitTxnId = attempt.getPrecommitTxnId();
+    if (precommitTxnId != 0) {
+      return Optional.of(cluster.metadata().getTransaction(precommitTxnId).getState())
+          .filter(state -> state != TransactionState.PRECOMMITTED)
+          .map(state -> awaitResult(precommitTxnId, state, /* duplicate= */ true));
+    }
     return cluster
         .metadata()
         .findLabel(databaseId, attempt.getLabel())

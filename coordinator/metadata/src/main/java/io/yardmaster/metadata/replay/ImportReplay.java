@@ -113,6 +113,11 @@ record ImportReplay(MetadataDelta delta) {
   }
 
   private void importTransaction(UnfinishedTransaction transaction) {
+    if (!transaction.getRows().isEmpty() || transaction.getPrecommitTxnIdsCount() > 0) {
+      delta
+          .toImage()
+          .requireFeature(Feature.JOURNALED_PRECOMMITS, "Importing a journaled pre-commit");
+    }
     delta.putTransaction(transaction);
     TransactionStatus status = transaction.getStatus();
     if (status.getState() == TransactionState.COMMITTED) {

@@ -266,7 +266,9 @@ record TransactionReplay(MetadataDelta delta) {
             write.getTabletVersionsList(),
             partition.id());
       }
-      if (!commit.getRows().isEmpty() && commit.getPrecommitTimeoutMillis() > 0) {
+      if (partition.created()
+          && !commit.getRows().isEmpty()
+          && commit.getPrecommitTimeoutMillis() > 0) {
         continue; // The second phase stages the rows.
       }
       TabletLayout layout = partition.layout();

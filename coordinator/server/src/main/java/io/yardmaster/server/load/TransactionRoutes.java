@@ -34,7 +34,7 @@ final class TransactionRoutes {
   TransactionRoutes(ClusterContext cluster, LoadService loads) {
     this.loads = loads;
     metadata = cluster.metadata();
-    twoPhaseCommit = new TwoPhaseCommit(cluster);
+    twoPhaseCommit = new TwoPhaseCommit(loads);
   }
 
   void addRoutes(HttpRouter router, BasicAuthentication authentication) {

@@ -17,12 +17,16 @@ import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ConsistencyCheckTest {
+  /** Too many for the journal, so that the load is staged on the nodes. */
+  private static final int ROW_COUNT = 20_000;
+
   private final CoordinatorClient client = TestCluster.getShared().getClient(0);
   private final String database = TestDatabase.create().name();
 
@@ -34,10 +38,11 @@ class ConsistencyCheckTest {
         client.executeSql("SHOW TABLETS FROM " + database + ".t").getFirst();
     long txnId =
         client
-            .sendStreamLoad(database, "t", Map.of("two_phase_commit", "true"), "1\n")
+            .sendStreamLoad(
+                database, "t", Map.of("two_phase_commit", "true"), "1\n".repeat(ROW_COUNT))
             .path("TxnId")
             .asLong();
-    stageOtherRow(replica, txnId);
+    stageOtherRows(replica, txnId);
     client.finishTwoPhaseLoad(database, txnId, "commit");
     waitForAllReplicas("Version = 2");
 
@@ -52,7 +57,7 @@ class ConsistencyCheckTest {
   }
 
   /** Replaces what one replica has staged for {@code txnId}. */
-  private void stageOtherRow(Map<String, String> replica, long txnId) throws IOException {
+  private void stageOtherRows(Map<String, String> replica, long txnId) throws IOException {
     Map<String, String> node =
         client.executeSql("SHOW BACKENDS WHERE BackendId = " + replica.get("BackendId")).getFirst();
     waitForAllReplicas("VersionCount > " + replica.get("VersionCount"));
@@ -60,9 +65,13 @@ class ConsistencyCheckTest {
         WriteItem.newBuilder()
             .setTabletId(Long.parseLong(replica.get("TabletId")))
             .setReplicaId(Long.parseLong(replica.get("ReplicaId")))
-            .setBatch(BatchCodec.encode(Batch.of(1, Vector.of(Types.INT, 2L))))
+            .setBatch(
+                BatchCodec.encode(
+                    Batch.of(
+                        ROW_COUNT,
+                        Vector.of(Types.INT, Collections.nCopies(ROW_COUNT, 2L).toArray()))))
             .setLast(true)
-            .setTotalRowCount(1);
+            .setTotalRowCount(ROW_COUNT);
     try (NodeProbe probe = new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
       Request.Builder order = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
       probe.sendRead(

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
  * time.
  */
 class LostRowsTest {
+  /** Too many for the journal, so that the load is staged on the nodes. */
+  private static final int ROW_COUNT = 20_000;
+
   private final CoordinatorClient client = TestCluster.getShared().getClient(0);
   private final String database = TestDatabase.create().name();
 
@@ -32,7 +35,8 @@ class LostRowsTest {
     client.executeSql("INSERT INTO %s.t VALUES (1, 1)".formatted(database));
     long txnId =
         client
-            .sendStreamLoad(database, "t", Map.of("two_phase_commit", "true"), "2\t2\n")
+            .sendStreamLoad(
+                database, "t", Map.of("two_phase_commit", "true"), "2\t2\n".repeat(ROW_COUNT))
             .path("TxnId")
             .asLong();
     waitForAllReplicas("REPLICA STATUS", "Status = 'OK'");

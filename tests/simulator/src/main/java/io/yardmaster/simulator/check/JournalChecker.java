@@ -1,5 +1,6 @@
 package io.yardmaster.simulator.check;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Feature;
@@ -8,7 +9,6 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
-import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
@@ -45,6 +45,7 @@ final class JournalChecker {
   private final Map<Long, String> mastersByEpoch = new HashMap<>();
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
   private final Set<Long> discardedTxnIds = new HashSet<>();
+  private final Set<Long> journaledTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
 
   JournalChecker(Scheduler scheduler, NodeEvidence evidence) {
@@ -131,7 +132,8 @@ final class JournalChecker {
   private void checkFeatureLevel(MetadataImage before, JournalRecord record) {
     boolean needsLevelTwo =
         record.getKindCase().getNumber() > JournalRecord.RAISE_FEATURE_LEVEL_FIELD_NUMBER
-            || record.getReplicaChange().getStagedRowsetsCount() > 0;
+            || record.getReplicaChange().getStagedRowsetsCount() > 0
+            || !record.getCommit().getRows().isEmpty();
     scheduler.checkRule(
         !needsLevelTwo || before.featureLevel() > FeatureLevel.LOWEST,
         Rule.S14,
@@ -143,19 +145,19 @@ final class JournalChecker {
     if (!before.supports(Feature.DROP_REFUSES_PRECOMMIT)) {
       return;
     }
-    UnfinishedWrite.indexByPartition(image)
-        .forEach(
-            (partitionId, write) -> {
-              Partition partition = image.partitions().get(partitionId);
-              boolean wasRecycled =
-                  partition != null && isLive(before, partition) && !isLive(image, partition);
-              scheduler.checkRule(
-                  !(wasRecycled && write.isPrecommitted()),
-                  Rule.S5,
-                  "partitionId=%d was dropped without FORCE under the pre-committed txnId=%d",
-                  partitionId,
-                  write.txnId());
-            });
+    for (long txnId : image.unfinishedTransactions().keySet()) {
+      for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
+        Partition partition = image.partitions().get(write.getPartitionId());
+        boolean wasRecycled =
+            partition != null && isLive(before, partition) && !isLive(image, partition);
+        scheduler.checkRule(
+            !(wasRecycled && getDecision(txnId).getState() == TransactionState.PRECOMMITTED),
+            Rule.S5,
+            "partitionId=%d was dropped without FORCE under the pre-committed txnId=%d",
+            write.getPartitionId(),
+            txnId);
+      }
+    }
   }
 
   private static boolean isLive(MetadataImage image, Partition partition) {
@@ -197,6 +199,10 @@ final class JournalChecker {
     scheduler.checkRule(
         before.isIdBlockOpen(txnId), Rule.S4, "txnId=%d committed from a closed block", txnId);
     for (LoadLabel label : commit.getLabelsList()) {
+      if (label.getPrecommitTxnId() != 0) {
+        checkSecondPhase(commit, label.getPrecommitTxnId());
+        continue;
+      }
       Long holderId = txnIdsByLabel.put(label.getLabel(), txnId);
       scheduler.checkRule(
           holderId == null || getDecision(holderId).getState() == TransactionState.ABORTED,
@@ -222,6 +228,10 @@ final class JournalChecker {
           "txnId=%d committed into the dropped or uncreated partitionId=%d",
           txnId,
           partition.id());
+      if (!commit.getRows().isEmpty()) {
+        journaledTxnIds.add(txnId);
+        continue;
+      }
       for (Tablet tablet : partition.layout().getTablets()) {
         scheduler.checkRule(
             hasMajority(partition, tablet, replica -> evidence.hasStaged(before, replica, txnId)),
@@ -231,6 +241,23 @@ final class JournalChecker {
             tablet);
       }
     }
+  }
+
+  private void checkSecondPhase(Commit commit, long precommitTxnId) {
+    scheduler.incrementCounter(
+        commit.getLabelsCount() > 1
+            ? "journaled pre-commit: shared a version"
+            : "journaled pre-commit: committed alone");
+    TransactionStatus precommit = getDecision(precommitTxnId);
+    scheduler.checkRule(
+        precommit.getState() == TransactionState.PRECOMMITTED,
+        Rule.S4,
+        "txnId=%d committed the rows of txnId=%d, which had state=%s",
+        commit.getTxnId(),
+        precommitTxnId,
+        precommit.getState());
+    decisions.put(
+        precommitTxnId, precommit.toBuilder().setState(TransactionState.COMMITTED).build());
   }
 
   private void checkVisibleVersions(MetadataImage before) {
@@ -298,7 +325,7 @@ final class JournalChecker {
   }
 
   private boolean isComplete(Partition partition, Replica replica) {
-    for (long txnId : image.unfinishedTransactions().keySet()) {
+    for (long txnId : Sets.difference(image.unfinishedTransactions().keySet(), journaledTxnIds)) {
       for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
         boolean published =
             write.getVersion() > 0 && evidence.hasVersion(image, replica, write.getVersion());

@@ -2,6 +2,7 @@ package io.yardmaster.simulator.cluster;
 
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -67,12 +68,14 @@ public record ClusterInspector(SimulatedCluster cluster) {
   /** Returns the lowest number of voters that have staged {@code txnId}, over all its tablets. */
   public long countStagedCopies(long txnId) {
     MetadataImage image = cluster.getCommittedImage();
-    return image
-        .unfinishedTransactions()
-        .getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance())
-        .getStatus()
-        .getPartitionsList()
-        .stream()
+    UnfinishedTransaction transaction =
+        image
+            .unfinishedTransactions()
+            .getOrDefault(txnId, UnfinishedTransaction.getDefaultInstance());
+    if (JournaledPrecommits.isJournaled(transaction)) {
+      return Scenario.REPLICATION_FACTOR; // No fault of a node may cost it a copy.
+    }
+    return transaction.getStatus().getPartitionsList().stream()
         .flatMap(write -> Stream.ofNullable(image.partitions().get(write.getPartitionId())))
         .flatMap(partition -> partition.layout().getTablets().stream())
         .mapToLong(
@@ -108,6 +111,9 @@ public record ClusterInspector(SimulatedCluster cluster) {
     MetadataImage image = cluster.getCommittedImage();
     if (!image.unfinishedTransactions().isEmpty()) {
       return Optional.of("unfinished transactions " + image.unfinishedTransactions().keySet());
+    }
+    if (image.cluster().getJournaledPrecommitBytes() != 0) {
+      return Optional.of("journaledPrecommitBytes=" + image.cluster().getJournaledPrecommitBytes());
     }
     if (image.nodes().values().stream().anyMatch(StorageNode::getDecommissioning)) {
       return Optional.of("a decommissioned node has not been dropped");

@@ -55,6 +55,10 @@ public record Scenario(
             .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, drawTimeout(scheduler))
             .with(MasterSettings.RECYCLE_BIN_RETENTION, drawTimeout(scheduler))
             .with(MasterSettings.ID_BLOCK_TIMEOUT, drawTimeout(scheduler))
+            // Of the small two-phase loads, none, some or all are journaled.
+            .with(
+                IngestSettings.MAX_JOURNALED_LOAD_BYTES,
+                scheduler.drawElement(List.of("0", "150", "64KiB")))
             .with(IngestSettings.LOAD_COMMIT_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PUBLISH_TIMEOUT, drawTimeout(scheduler))
             .with(IngestSettings.LOAD_PRECOMMIT_TIMEOUT, drawTimeout(scheduler)));

@@ -91,7 +91,7 @@ final class DashboardWriter {
         .awaitReadBarrier()
         .thenComposeAsync(
             _ ->
-                new TwoPhaseCommit(services.context())
+                new TwoPhaseCommit(services.loads())
                     .commitTransaction(metadata.getTransaction(result.txnId())),
             services.clientLoop());
   }

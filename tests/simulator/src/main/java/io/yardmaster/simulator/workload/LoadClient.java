@@ -21,6 +21,7 @@ import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.workload.ClientHistory.Attempt;
 import io.yardmaster.simulator.workload.ClientHistory.LabeledLoad;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,6 +60,25 @@ record LoadClient(
     }
   }
 
+  /** Pre-commits several loads, and sends their second phases together, some of them repeatedly. */
+  void sendCheckpoint(String tableName, int loadCount) {
+    List<Precommit> precommits = new ArrayList<>();
+    for (int i = 0; i < loadCount; i++) {
+      sendPrecommit(tableName, Duration.ZERO, precommits::add);
+    }
+    scheduler.schedule(
+        scheduler.drawDuration(50, 2_000),
+        () -> {
+          for (Precommit precommit : precommits) {
+            do {
+              scheduler.schedule(
+                  scheduler.drawDuration(0.1, 20),
+                  () -> sendSecondPhase(precommit, scheduler.drawBoolean(0.85), _ -> {}));
+            } while (scheduler.drawBoolean(0.3));
+          }
+        });
+  }
+
   /** Sends one plain load, and reports whether it became visible. */
   void sendProbe(String tableName, Consumer<Boolean> callback) {
     sendAttempt(
@@ -69,8 +89,8 @@ record LoadClient(
         callback);
   }
 
-  /** Sends a two-phase load that does not expire, and reports it if it was pre-committed. */
-  void sendPrecommit(String tableName, Consumer<Precommit> callback) {
+  /** Sends a two-phase load, and reports it if it was pre-committed. */
+  void sendPrecommit(String tableName, Duration minTimeout, Consumer<Precommit> callback) {
     Attempt attempt = history.addAttempt(history.addLoad(/* twoPhase= */ true));
     client.sendRequest(
         attempt,
@@ -80,7 +100,7 @@ record LoadClient(
                 LoadRequest.builder(image.catalog().getTable(Tables.DATABASE, tableName), USER)
                     .setLabel(attempt.load.label)
                     .setTwoPhase(true)
-                    .setMinPrecommitTimeout(Duration.ofDays(1))
+                    .setMinPrecommitTimeout(minTimeout)
                     .build(),
                 attempt),
         result -> callback.accept(new Precommit(attempt.load, result.txnId())),
@@ -200,7 +220,7 @@ record LoadClient(
     client.sendRequest(
         (commit ? "commit of " : "abort of ") + load.label,
         (services, _) -> {
-          TwoPhaseCommit secondPhase = new TwoPhaseCommit(services.context());
+          TwoPhaseCommit secondPhase = new TwoPhaseCommit(services.loads());
           TransactionStatus status =
               services.context().metadata().getTransaction(precommit.txnId());
           return commit

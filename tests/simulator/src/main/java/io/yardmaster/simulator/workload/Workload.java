@@ -111,7 +111,7 @@ public final class Workload {
 
   /** Pre-commits one load into each table, which stays so until {@link #finishPrecommits}. */
   public void precommitLoads() {
-    tableNames.forEach(name -> loads.sendPrecommit(name, precommits::add));
+    tableNames.forEach(name -> loads.sendPrecommit(name, Duration.ofDays(1), precommits::add));
   }
 
   /** {@code isLost} tells by txn_id whether a tablet has no copy of a load. */
@@ -147,6 +147,9 @@ public final class Workload {
         scheduler.drawBoolean(0.1) ? scheduler.getRandom().nextInt(2, MAX_BURST_SIZE) : 1;
     for (int i = 0; i < loadCount; i++) {
       loads.sendRandomLoad(tableName);
+    }
+    if (scheduler.drawBoolean(0.05)) {
+      loads.sendCheckpoint(tableName, scheduler.getRandom().nextInt(2, MAX_BURST_SIZE));
     }
     scheduler.schedule(scheduler.drawDuration(2, 60), () -> queries.sendQuery(tableName, _ -> {}));
     if (scheduler.drawBoolean(commandShare)) {

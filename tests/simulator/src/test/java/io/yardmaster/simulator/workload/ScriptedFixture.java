@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
@@ -53,7 +54,8 @@ abstract class ScriptedFixture {
               new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(10), 1_000),
               Settings.DEFAULTS
                   .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
-                  .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")));
+                  .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
+                  .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, getMaxJournaledLoadBytes())));
   List<NodeHost> voters;
 
   @BeforeEach
@@ -66,6 +68,11 @@ abstract class ScriptedFixture {
         Command.newBuilder()
             .setCreateTable(Tables.defineTable(TABLE, KeyModel.DUPLICATE, 1).removePartitions(1)));
     assertLoadBecomesVisible();
+  }
+
+  /** Most scripts use two-phase loads to leave rowsets staged. */
+  String getMaxJournaledLoadBytes() {
+    return "0";
   }
 
   void assertLoadBecomesVisible() {
