@@ -237,8 +237,8 @@ public final class Fragmenter {
   }
 
   private EagerAggregation.@Nullable Side findDimension(Join join) {
-    long leftRowCount = scanPlanner.countTableRows(join.left(), MAX_DIMENSION_ROW_COUNT);
-    long rightRowCount = scanPlanner.countTableRows(join.right(), MAX_DIMENSION_ROW_COUNT);
+    long leftRowCount = scanPlanner.computeRowCountBound(join.left(), MAX_DIMENSION_ROW_COUNT);
+    long rightRowCount = scanPlanner.computeRowCountBound(join.right(), MAX_DIMENSION_ROW_COUNT);
     if (Math.min(leftRowCount, rightRowCount) > MAX_DIMENSION_ROW_COUNT) {
       return null;
     }

@@ -55,13 +55,15 @@ final class ScanPlanner {
   }
 
   /**
-   * Returns the stored rows of the table that {@code plan} only filters and projects. For any other
-   * plan, and for a table above {@code maxRowCount}, returns some higher number.
+   * Returns an upper bound on the rows of a plan that only filters and projects a table or the
+   * result of a LIMIT. For any other plan, and above {@code maxRowCount}, returns some higher
+   * number.
    */
-  long countTableRows(LogicalPlan plan, long maxRowCount) {
+  long computeRowCountBound(LogicalPlan plan, long maxRowCount) {
     return switch (plan) {
       case LogicalPlan.Filter _, LogicalPlan.Project _ ->
-          countTableRows(plan.getInputs().getFirst(), maxRowCount);
+          computeRowCountBound(plan.getInputs().getFirst(), maxRowCount);
+      case LogicalPlan.Sort sort -> sort.limit().orElse(Long.MAX_VALUE);
       case LogicalPlan.Scan scan -> {
         long rowCount = 0;
         Iterator<PartitionIndex.Entry> entries =

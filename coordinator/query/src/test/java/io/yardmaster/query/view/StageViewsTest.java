@@ -84,6 +84,21 @@ class StageViewsTest {
   }
 
   @Test
+  void keepsTheViewsOfATimeSeriesWhileItsTopSeriesChange() {
+    for (int step = 0; step < 10; step++) {
+      appendRows(200);
+      checkQuery(
+"""
+SELECT HOUR(seen), customer, SUM(grams) FROM shipments
+JOIN (SELECT customer AS top FROM shipments GROUP BY 1 ORDER BY SUM(grams) DESC, 1 LIMIT 3) t
+ON customer = top GROUP BY 1, 2
+""");
+    }
+
+    assertThat(views.getScanCount()).isEqualTo(2);
+  }
+
+  @Test
   void usesAnotherViewForTheLatestRowsOfAPastWindow() {
     appendRows(100);
     LocalDateTime end = shipments.getNow();

@@ -2,6 +2,7 @@ package io.yardmaster.query.view;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.type.Types;
@@ -75,6 +76,7 @@ class ViewBenchmarkTest {
       distinct, 7 days | SELECT hub, COUNT(DISTINCT customer), %s GROUP BY 1
       """)
   void measuresPanel(String name, String template) {
+    assumeTrue(name.matches(System.getProperty("panel", ".*")));
     String sql = template.formatted("COUNT(*), SUM(grams), SUM(price) FROM shipments");
     PhysicalPlan plan = catalog.distributePlan(catalog.planQuery(sql));
     ViewLookup lookup = deriveLookup(plan);

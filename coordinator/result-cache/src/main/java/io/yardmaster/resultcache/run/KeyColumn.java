@@ -39,7 +39,14 @@ public final class KeyColumn {
     return dictionary.selectRows(selectedRanks);
   }
 
-  public int getRank(int row) {
+  /**
+   * Writes the ranks of the rows in [{@code start}, {@code end}) to the start of {@code output}.
+   */
+  public void readRanks(int start, int end, long[] output) {
+    ranks.unpack(start, end, output);
+  }
+
+  int getRank(int row) {
     return (int) ranks.get(row);
   }
 

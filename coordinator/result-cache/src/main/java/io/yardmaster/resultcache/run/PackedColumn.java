@@ -32,8 +32,8 @@ final class PackedColumn implements StoredColumn {
     isSummable = signBits >= 0;
   }
 
-  long getLong(int row) {
-    return values.get(row);
+  void readValues(int start, int end, long[] output) {
+    values.unpack(start, end, output);
   }
 
   /** Returns whether the sum of every range of rows fits 64 bits. */

@@ -20,7 +20,7 @@ final class PackedLongs {
   private final long[] minimums;
   private final int[] wordOffsets;
 
-  /** Has one word of padding, so that {@link #get} can always read two. */
+  /** Has one word of padding, so that {@link #readBits} can always read two. */
   private final long[] words;
 
   private PackedLongs(int size, long[] minimums, int[] wordOffsets, long[] words) {
@@ -92,14 +92,23 @@ final class PackedLongs {
   long get(int index) {
     int block = index >>> BLOCK_SHIFT;
     int width = wordOffsets[block + 1] - wordOffsets[block];
-    if (width == 0) {
-      return minimums[block];
+    return minimums[block]
+        + readBits(wordOffsets[block], (index & (BLOCK_SIZE - 1)) * width, width);
+  }
+
+  /** Writes the values in [{@code start}, {@code end}) to the start of {@code output}. */
+  void unpack(int start, int end, long[] output) {
+    int index = start;
+    while (index < end) {
+      int block = index >>> BLOCK_SHIFT;
+      int firstWord = wordOffsets[block];
+      int width = wordOffsets[block + 1] - firstWord;
+      long minimum = minimums[block];
+      int blockEnd = Math.min(end, (block + 1) * BLOCK_SIZE);
+      for (int bit = (index & (BLOCK_SIZE - 1)) * width; index < blockEnd; index++, bit += width) {
+        output[index - start] = minimum + readBits(firstWord, bit, width);
+      }
     }
-    int bit = (index & (BLOCK_SIZE - 1)) * width;
-    int word = wordOffsets[block] + (bit >>> BLOCK_SHIFT);
-    // Shift distances are taken modulo 64, so ~bit is 63 - bit and -width is 64 - width.
-    long bits = (words[word] >>> bit) | ((words[word + 1] << 1) << ~bit);
-    return minimums[block] + (bits & (-1L >>> -width));
   }
 
   /**
@@ -128,5 +137,14 @@ final class PackedLongs {
     return OVERHEAD_BYTES
         + (long) Long.BYTES * (minimums.length + words.length)
         + (long) Integer.BYTES * wordOffsets.length;
+  }
+
+  private long readBits(int firstWord, int bit, int width) {
+    if (width == 0) {
+      return 0;
+    }
+    int word = firstWord + (bit >>> BLOCK_SHIFT);
+    // Shift distances are taken modulo 64, so ~bit is 63 - bit and -width is 64 - width.
+    return ((words[word] >>> bit) | ((words[word + 1] << 1) << ~bit)) & (-1L >>> -width);
   }
 }

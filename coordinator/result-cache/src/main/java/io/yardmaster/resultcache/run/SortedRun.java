@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -113,9 +112,12 @@ public final class SortedRun {
     return keys.get(keyIndex);
   }
 
-  /** Returns the value column at {@code valueIndex}, a BIGINT without NULL, by row. */
-  public IntToLongFunction getIntegerValues(int valueIndex) {
-    return ((PackedColumn) values.get(valueIndex))::getLong;
+  /**
+   * Writes the rows in [{@code start}, {@code end}) of the value column at {@code valueIndex}, a
+   * BIGINT without NULL, to the start of {@code output}.
+   */
+  public void readValues(int valueIndex, int start, int end, long[] output) {
+    ((PackedColumn) values.get(valueIndex)).readValues(start, end, output);
   }
 
   /**

@@ -13,14 +13,10 @@ import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.resultcache.run.KeyColumn;
 import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DistinctCounter {
   /** The rows of {@code run} that a query selects, as ranges within one group. */
-  private record Selection(SortedRun run, List<Integer> groupKeys, RowRanges ranges) {}
+  private record Selection(
+      SortedRun run, List<Integer> groupKeys, RowRanges ranges, boolean isOnlyRun) {}
 
   /** The rows in [{@code start}, {@code end}) of the run of one selection. */
   private record Segment(int selectionIndex, int start, int end) {}
@@ -121,10 +118,10 @@ public final class DistinctCounter {
     for (int index = 0; index < lookup.getReaders().size(); index++) {
       ViewReader reader = lookup.getReaders().get(index);
       List<Integer> groupKeys = reader.getGroupKeys();
-      for (SortedRun run : states.get(index).getRuns()) {
-        selections.add(
-            new Selection(
-                run, groupKeys, reader.findRanges(run, groupKeys.subList(0, groupCount))));
+      List<SortedRun> runs = states.get(index).getRuns();
+      for (SortedRun run : runs) {
+        RowRanges ranges = reader.findRanges(run, groupKeys.subList(0, groupCount));
+        selections.add(new Selection(run, groupKeys, ranges, runs.size() == 1));
       }
     }
   }
@@ -179,56 +176,22 @@ public final class DistinctCounter {
 
   /** Returns the number of values of the partial group {@code column} that each group has. */
   private Vector countValues(int column, List<List<Segment>> segmentsByGroup) {
-    KeyTable valueTable = new KeyTable(List.of(merge.input().types().get(column)));
-    int[][] valueIdsByRank = new int[selections.size()][];
-    Arrays.setAll(
-        valueIdsByRank, index -> assignValueIds(selections.get(index), column, valueTable));
-    Vector values = valueTable.getKeys().getColumn(0);
-    long[] rowCounts = new long[values.size()];
+    ValueMultiset values = new ValueMultiset(merge.input().types().get(column));
+    for (Selection selection : selections) {
+      values.addRun(
+          selection.run(),
+          selection.groupKeys().get(column),
+          selection.ranges(),
+          selection.isOnlyRun());
+    }
     long[] distinctCounts = new long[segmentsByGroup.size()];
-    IntArrayList touchedIds = new IntArrayList();
     for (int group = 0; group < distinctCounts.length; group++) {
       RequestControl.checkCurrent();
       for (Segment segment : segmentsByGroup.get(group)) {
-        addRowCounts(
-            segment, column, valueIdsByRank[segment.selectionIndex()], rowCounts, touchedIds);
+        values.addRows(segment.selectionIndex(), segment.start(), segment.end());
       }
-      while (!touchedIds.isEmpty()) {
-        int id = touchedIds.popInt();
-        distinctCounts[group] += rowCounts[id] > 0 && !values.isNull(id) ? 1 : 0;
-        rowCounts[id] = 0;
-      }
+      distinctCounts[group] = values.countDistinctAndClear();
     }
     return Vector.wrap(Types.BIGINT, distinctCounts);
-  }
-
-  private void addRowCounts(
-      Segment segment,
-      int column,
-      int[] valueIdsByRank,
-      long[] rowCounts,
-      IntArrayList touchedIds) {
-    Selection selection = selections.get(segment.selectionIndex());
-    KeyColumn key = selection.run().getKey(selection.groupKeys().get(column));
-    IntToLongFunction signedRowCounts = selection.run().getIntegerValues(0);
-    for (int row = segment.start(); row < segment.end(); row++) {
-      int id = valueIdsByRank[key.getRank(row)];
-      if (rowCounts[id] == 0) {
-        touchedIds.add(id);
-      }
-      rowCounts[id] += signedRowCounts.applyAsLong(row);
-    }
-  }
-
-  /** Returns the id in {@code valueTable} of each rank that {@code selection} may have. */
-  private static int[] assignValueIds(Selection selection, int column, KeyTable valueTable) {
-    KeyColumn key = selection.run().getKey(selection.groupKeys().get(column));
-    int[] ranks = key.listPossibleRanks(selection.ranges());
-    int[] ids = valueTable.addKeys(Batch.of(ranks.length, key.selectRanks(ranks)));
-    int[] idsByRank = new int[key.getCardinality()];
-    for (int index = 0; index < ranks.length; index++) {
-      idsByRank[ranks[index]] = ids[index];
-    }
-    return idsByRank;
   }
 }
