@@ -28,7 +28,9 @@ import io.yardmaster.planner.PlannerSettings;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
+import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
 import io.yardmaster.server.console.ConsoleRoutes;
@@ -77,6 +79,7 @@ public final class Coordinator implements AutoCloseable {
               IngestSettings.ALL,
               StatementSettings.ALL,
               PlannerSettings.ALL,
+              List.<Setting<?>>of(ResultCache.VERIFIED_ROWS_PER_SECOND),
               QuerySettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -184,7 +187,17 @@ public final class Coordinator implements AutoCloseable {
   private void serveClients(ClusterContext cluster) {
     SqlTextParser parser = new SqlTextParser();
     QueryPlanner planner = new QueryPlanner(parser, settings, registry);
-    QueryExecutor executor = new DistributedQueryExecutor(cluster, admission);
+    QueryExecutor executor =
+        new DistributedQueryExecutor(
+            cluster,
+            admission,
+            ResultCacheFactory.forCluster(
+                cluster,
+                admission,
+                addComponent(new ThreadEventLoop("deltas")),
+                startExecutor(
+                    "cache-build",
+                    Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4))));
     LoadService loads =
         new LoadService(
             cluster,
@@ -258,8 +271,13 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private ExecutorService startExecutor(String threadName) {
+    return startExecutor(threadName, 1);
+  }
+
+  private ExecutorService startExecutor(String threadName, int threadCount) {
     return addComponent(
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()));
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().name(threadName).daemon().factory()));
   }
 
   private <T extends AutoCloseable> T addComponent(T component) {

@@ -1,112 +1,88 @@
 package io.yardmaster.query.cache;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Iterators;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCodec;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.dispatch.NodeScan;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.resultcache.store.EntryDefinition;
+import io.yardmaster.resultcache.store.ViewScanner;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the plan with which one call to a node computes the results of several partitions apart.
- * Each row then starts with its {@code partition_id}.
+ * The plan with which one call to a node runs a build plan over several partitions apart: a union
+ * in which each row starts with its partition's id. The rows of a single partition have no such
+ * tag.
  */
-final class PartitionTagging {
-  private PartitionTagging() {}
+final class PartitionTagging implements Stage.PlanFactory {
+  private final List<PlanNode> nodes;
+  private final List<DataType> types;
+  private final List<PartitionScan> partitions;
 
-  /**
-   * Returns a plan that also groups by partition, which costs the node less CPU than a union.
-   * Returns null unless {@code nodes} are a scan, filters and projections, and an aggregate with
-   * groups.
-   */
-  static Stage.@Nullable PlanFactory tryGroupByPartition(List<PlanNode> nodes) {
-    if (nodes.getLast().getAggregate().getGroupColumnsCount() == 0) {
-      return null;
-    }
+  PartitionTagging(EntryDefinition definition, List<PartitionScan> partitions) {
+    this.nodes = definition.getBuildPlan();
+    this.types = definition.getBuildTypes();
+    this.partitions = partitions;
+  }
+
+  @Override
+  public Plan createPlan(NodeScan scan, List<List<PlanNode.Exchange.Source>> streams) {
     Plan.Builder plan = Plan.newBuilder();
-    int tagColumn = 0;
-    for (PlanNode node : nodes.subList(0, nodes.size() - 1)) {
-      switch (node.getOperatorCase()) {
-        case SCAN -> {
-          plan.addNodes(
-              node.toBuilder().setScan(node.getScan().toBuilder().setIncludePartitionId(true)));
-          tagColumn = node.getScan().getColumnsCount();
-        }
-        case FILTER -> plan.addNodes(node);
-        case PROJECT -> {
-          Expr tag = new Expr.ColumnReference(tagColumn, Types.BIGINT);
-          plan.addNodes(
-              node.toBuilder()
-                  .setProject(
-                      node.getProject().toBuilder().addExpressions(ExpressionCodec.encode(tag))));
-          tagColumn = node.getProject().getExpressionsCount();
-        }
-        default -> {
-          return null;
-        }
-      }
+    if (partitions.size() == 1) {
+      return plan.addAllNodes(nodes).addScanReplicas(scan.toScanReplicas()).build();
     }
-    PlanNode.Aggregate aggregate = nodes.getLast().getAggregate();
-    plan.addNodes(
-        nodes.getLast().toBuilder()
-            .setAggregate(
-                aggregate.toBuilder()
-                    .clearGroupColumns()
-                    .addGroupColumns(tagColumn)
-                    .addAllGroupColumns(aggregate.getGroupColumnsList())));
-    Plan shared = plan.build();
-    return (scan, _) -> shared.toBuilder().addScanReplicas(scan.toScanReplicas()).build();
-  }
-
-  /**
-   * Returns a union with a branch for each partition. The partitions' plans return {@code types}.
-   */
-  static Stage.PlanFactory unitePartitions(
-      Map<Long, List<PlanNode>> nodesByPartitionId, List<DataType> types) {
-    Map<Long, List<PlanNode>> tagged = new HashMap<>();
-    nodesByPartitionId.forEach(
-        (partitionId, nodes) -> tagged.put(partitionId, prependTag(nodes, partitionId, types)));
-    return (scan, _) -> createUnion(scan, tagged);
-  }
-
-  private static List<PlanNode> prependTag(
-      List<PlanNode> nodes, long partitionId, List<DataType> types) {
-    List<Expr> columns = new ArrayList<>(List.of(new Expr.Constant(Types.BIGINT, partitionId)));
-    types.forEach(type -> columns.add(new Expr.ColumnReference(columns.size() - 1, type)));
-    List<PlanNode> tagged = new ArrayList<>(nodes);
-    tagged.add(
-        PlanNode.newBuilder()
-            .addInputs(nodes.size() - 1)
-            .setProject(PlanNodes.encodeProject(columns))
-            .build());
-    return tagged;
-  }
-
-  private static Plan createUnion(NodeScan scan, Map<Long, List<PlanNode>> nodesByPartitionId) {
-    Plan.Builder plan = Plan.newBuilder();
     PlanNode.Builder union =
         PlanNode.newBuilder().setUnionAll(PlanNode.UnionAll.getDefaultInstance());
     for (NodeScan share : scan.splitByPartition()) {
-      long partitionId = share.tablets().getFirst().getPartitionId();
       int firstIndex = plan.getNodesCount();
-      for (PlanNode node : requireNonNull(nodesByPartitionId.get(partitionId))) {
-        plan.addNodes(
-            firstIndex == 0 ? node : relocateNode(node, firstIndex, plan.getScanReplicasCount()));
+      for (PlanNode node : nodes) {
+        plan.addNodes(relocateNode(node, firstIndex, plan.getScanReplicasCount()));
       }
+      plan.addNodes(
+          createTagNode(share.tablets().getFirst().getPartitionId(), plan.getNodesCount() - 1));
       plan.addScanReplicas(share.toScanReplicas());
       union.addInputs(plan.getNodesCount() - 1);
     }
     return (union.getInputsCount() == 1 ? plan : plan.addNodes(union)).build();
+  }
+
+  /** Decodes a batch that the plan returned, and removes the tags. */
+  Iterator<ViewScanner.PartitionRows> splitBatch(ColumnBatch encoded) {
+    if (partitions.size() == 1) {
+      return Iterators.singletonIterator(
+          new ViewScanner.PartitionRows(
+              partitions.getFirst().partition().id(), BatchCodec.decode(encoded, types)));
+    }
+    Batch batch = BatchCodec.decode(encoded, Types.concat(List.of(Types.BIGINT), types));
+    Vector tags = batch.getColumn(0);
+    Batch rows =
+        Batch.createLazy(batch.getRowCount(), types.size(), column -> batch.getColumn(column + 1));
+    List<ViewScanner.PartitionRows> parts = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= batch.getRowCount(); end++) {
+      if (end == batch.getRowCount() || tags.getLong(end) != tags.getLong(start)) {
+        parts.add(new ViewScanner.PartitionRows(tags.getLong(start), rows.slice(start, end)));
+        start = end;
+      }
+    }
+    return parts.iterator();
+  }
+
+  private PlanNode.Builder createTagNode(long partitionId, int inputIndex) {
+    List<Expr> columns = new ArrayList<>(List.of(new Expr.Constant(Types.BIGINT, partitionId)));
+    types.forEach(type -> columns.add(new Expr.ColumnReference(columns.size() - 1, type)));
+    return PlanNode.newBuilder().addInputs(inputIndex).setProject(PlanNodes.encodeProject(columns));
   }
 
   private static PlanNode relocateNode(PlanNode node, int inputOffset, int replicasIndex) {

@@ -1,6 +1,5 @@
 package io.yardmaster.query.dispatch;
 
-import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
@@ -39,8 +38,8 @@ public final class FragmentTemplate implements Stage.PlanFactory {
     return physicalNodes.getLast();
   }
 
-  public FragmentTemplate withRoot(PhysicalPlan root) {
-    return new FragmentTemplate(root, broadcastRows);
+  public Function<PhysicalPlan.Broadcast, PlanNode.Values> getBroadcastRows() {
+    return broadcastRows;
   }
 
   public List<DataType> getTypes() {
@@ -53,15 +52,6 @@ public final class FragmentTemplate implements Stage.PlanFactory {
 
   public boolean hasExchange() {
     return !sources.isEmpty();
-  }
-
-  /** Returns whether the fragment aggregates or limits its rows. */
-  public boolean reducesRows() {
-    return Iterables.any(encodedNodes, node -> node.hasAggregate() || node.hasSort());
-  }
-
-  public long getEncodedBytes() {
-    return encodedNodes.stream().mapToLong(PlanNode::getSerializedSize).sum();
   }
 
   /** Returns the plan nodes with only the predicates that {@code partition} needs. */

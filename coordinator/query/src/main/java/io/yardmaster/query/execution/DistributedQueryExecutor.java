@@ -9,13 +9,17 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
-import io.yardmaster.query.cache.ResultCache;
+import io.yardmaster.query.cache.ResultCacheFactory;
+import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.query.plan.DistributionLimits;
+import io.yardmaster.query.plan.PhysicalPlan;
+import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.PlanPrinter;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
@@ -32,7 +36,8 @@ import java.util.random.RandomGenerator;
 public final class DistributedQueryExecutor implements QueryExecutor {
   private final ExecutionServices services;
 
-  public DistributedQueryExecutor(ClusterContext context, Admission admission) {
+  public DistributedQueryExecutor(
+      ClusterContext context, Admission admission, ResultCacheFactory cacheFactory) {
     this(
         context.settings(),
         context.meterRegistry(),
@@ -40,7 +45,8 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         context.health()::isNodeAlive,
         context.metadata()::getImage,
         admission,
-        () -> ThreadLocalRandom.current().nextLong());
+        () -> ThreadLocalRandom.current().nextLong(),
+        cacheFactory);
   }
 
   public DistributedQueryExecutor(
@@ -50,9 +56,12 @@ public final class DistributedQueryExecutor implements QueryExecutor {
       LongPredicate isNodeAlive,
       Supplier<MetadataImage> newestImage,
       Admission admission,
-      RandomGenerator random) {
+      RandomGenerator random,
+      ResultCacheFactory cacheFactory) {
     EventLoop eventLoop = admission.getClock();
     long cacheBytes = admission.getMemory(MemoryShare.RESULT_CACHE).getLimit();
+    StageDispatcher dispatcher =
+        new StageDispatcher(settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random);
     services =
         new ExecutionServices(
             eventLoop,
@@ -66,12 +75,11 @@ public final class DistributedQueryExecutor implements QueryExecutor {
             new QueryServices(
                 admission,
                 new QueryMemory(admission),
-                new StageDispatcher(
-                    settings, meterRegistry, storageClient, isNodeAlive, eventLoop, random),
+                dispatcher,
                 InterruptibleFunctions.COMPILER,
                 settings.get(QuerySettings.LARGE_TABLET_COUNT),
                 settings.get(QuerySettings.LARGE_ROW_COUNT)),
-            cacheBytes == 0 ? null : new ResultCache(cacheBytes, meterRegistry, eventLoop),
+            cacheBytes == 0 ? null : cacheFactory.startCache(dispatcher),
             meterRegistry.counter("yardmaster.query.restarts"));
   }
 
@@ -82,7 +90,18 @@ public final class DistributedQueryExecutor implements QueryExecutor {
 
   @Override
   public List<String> explain(LogicalPlan plan, MetadataImage image) {
+    boolean isHeavy = PlanCost.estimate(plan, image.catalog()).isHeavy();
     return PlanPrinter.printPlan(
-        services.createPhysicalPlan(plan, image, new SizeFeedback()), _ -> "");
+        services.createPhysicalPlan(plan, image, new SizeFeedback()),
+        node ->
+            node instanceof PhysicalPlan.Gather gather ? describeCacheMode(gather, isHeavy) : "");
+  }
+
+  private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {
+    FragmentTemplate template =
+        new FragmentTemplate(
+            gather.input(),
+            broadcast -> PlanNode.Values.newBuilder().addAllTypes(broadcast.getTypes()).build());
+    return CacheMode.selectMode(template, services.resultCache() != null, isHeavy).describeMode();
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Knows where to find the statistics of each operator of one attempt, for EXPLAIN ANALYZE. */
 final class ExecutionProfile {
@@ -18,6 +19,12 @@ final class ExecutionProfile {
 
   private final List<LocalOperator> operators = new ArrayList<>();
   private final List<RemoteStage> stages = new ArrayList<>();
+  private final IdentityHashMap<PhysicalPlan, Supplier<String>> cacheUses =
+      new IdentityHashMap<>(2);
+
+  void addCacheUse(PhysicalPlan.Gather gather, Supplier<String> description) {
+    cacheUses.put(gather, description);
+  }
 
   void addOperator(PhysicalPlan node, PlanNodeOperator operator) {
     operators.add(new LocalOperator(node, operator));
@@ -52,7 +59,9 @@ final class ExecutionProfile {
             annotations.put(
                 node,
                 " (fragments=%d %s)".formatted(fragments.size(), formatStatistics(fragments))));
-    return PlanPrinter.printPlan(plan, node -> annotations.getOrDefault(node, ""));
+    return PlanPrinter.printPlan(
+        plan,
+        node -> cacheUses.getOrDefault(node, () -> "").get() + annotations.getOrDefault(node, ""));
   }
 
   /** Rows are summed over the fragments; time and memory are the highest of any. */

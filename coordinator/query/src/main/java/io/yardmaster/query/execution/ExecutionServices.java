@@ -4,13 +4,13 @@ import io.micrometer.core.instrument.Counter;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryServices;
+import io.yardmaster.resultcache.store.ResultCache;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

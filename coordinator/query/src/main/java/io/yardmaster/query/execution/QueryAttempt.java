@@ -7,15 +7,17 @@ import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.plan.PlanNodeOperator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.cache.ResultCache;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.resource.AttemptResources;
+import io.yardmaster.resultcache.store.CacheReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a physical plan: the coordinator's operators, and their memory. */
@@ -35,13 +37,14 @@ final class QueryAttempt implements AutoCloseable {
       ExecutionServices services,
       PhysicalPlan plan,
       AttemptResources resources,
-      @Nullable ResultCache resultCache,
+      @Nullable Supplier<CacheReader> cacheReaders,
+      boolean isHeavy,
       RetryPolicy retryPolicy) {
     this.services = services;
     this.plan = plan;
     this.retryPolicy = retryPolicy;
     this.resources = resources;
-    this.launcher = new StageLauncher(resources, resultCache, retryPolicy, profile);
+    this.launcher = new StageLauncher(resources, cacheReaders, isHeavy, retryPolicy, profile);
   }
 
   /**
@@ -50,7 +53,7 @@ final class QueryAttempt implements AutoCloseable {
    */
   void fillBuffer() {
     computeBroadcasts(plan);
-    root = createOperator(plan);
+    root = createOperator(plan, null);
     long byteCount = 0;
     for (Batch batch = computeBatch(); batch != null; batch = computeBatch()) {
       bufferedBatches.add(batch);
@@ -98,7 +101,7 @@ final class QueryAttempt implements AutoCloseable {
 
   private PlanNode.Values computeRows(PhysicalPlan.Broadcast broadcast) {
     MemoryReservation reservation = resources.createReservation();
-    Operator input = createOperator(broadcast.input());
+    Operator input = createOperator(broadcast.input(), null);
     PlanNode.Values.Builder values = PlanNode.Values.newBuilder().addAllTypes(input.getTypes());
     long byteCount = 0;
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
@@ -113,23 +116,33 @@ final class QueryAttempt implements AutoCloseable {
     return values.build();
   }
 
-  private PlanNodeOperator createOperator(PhysicalPlan node) {
+  /** {@code parentMerge} is null unless the parent of {@code node} is an aggregate. */
+  private PlanNodeOperator createOperator(PhysicalPlan node, @Nullable StateMerge parentMerge) {
     MemoryReservation reservation = resources.createReservation();
     List<PlanNodeOperator> inputs = new ArrayList<>();
     Operator operator =
         switch (node) {
           case PhysicalPlan.Operation operation -> {
-            operation.inputs().forEach(input -> inputs.add(createOperator(input)));
-            yield resources
-                .getOperatorFactory()
-                .createOperator(operation.operator(), inputs, reservation);
+            StateMerge merge =
+                operation.operator() instanceof LogicalPlan.Aggregate aggregate
+                    ? new StateMerge(aggregate)
+                    : null;
+            operation.inputs().forEach(input -> inputs.add(createOperator(input, merge)));
+            Operator local =
+                resources
+                    .getOperatorFactory()
+                    .createOperator(operation.operator(), inputs, reservation);
+            yield merge == null ? local : merge.wrapAggregate(local);
           }
           case PhysicalPlan.Gather gather ->
               new GatherOperator(
                   gather.getTypes(),
-                  () -> launcher.openStage(gather),
-                  retryPolicy,
-                  byteCount -> checkGatheredBytes(gather, byteCount));
+                  () ->
+                      launcher.openStage(
+                          gather,
+                          new GatheredBytes(total -> checkGatheredBytes(gather, total)),
+                          parentMerge),
+                  retryPolicy);
           case PhysicalPlan.TableScan _, PhysicalPlan.Broadcast _, PhysicalPlan.Exchange _ ->
               throw new IllegalArgumentException(
                   "Only storage nodes run " + node.getClass().getSimpleName());

@@ -14,7 +14,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
-import io.yardmaster.query.cache.ResultCache;
+import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchContext;
 import io.yardmaster.query.dispatch.ReplicaFailures;
 import io.yardmaster.query.plan.PhysicalPlan;
@@ -22,7 +22,11 @@ import io.yardmaster.query.plan.PlanCost;
 import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.query.resource.QueryPermit;
+import io.yardmaster.resultcache.store.CacheReader;
+import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.resultcache.store.ViewScanner;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,9 +120,9 @@ final class RunningQuery implements QueryResult {
       AttemptResources resources =
           new AttemptResources(
               services.shared(), physicalPlan, options, dispatchContext, control, permit);
-      ResultCache cache = options.resultCacheEnabled() ? services.resultCache() : null;
       QueryAttempt current =
-          new QueryAttempt(services, physicalPlan, resources, cache, retryPolicy);
+          new QueryAttempt(
+              services, physicalPlan, resources, createCacheReaders(), cost.isHeavy(), retryPolicy);
       attempt = current;
       try {
         current.fillBuffer();
@@ -129,6 +133,17 @@ final class RunningQuery implements QueryResult {
         services.restartCounter().increment();
       }
     }
+  }
+
+  /** Returns null if the query bypasses the cache. */
+  private @Nullable Supplier<CacheReader> createCacheReaders() {
+    ResultCache cache = services.resultCache();
+    if (cache == null || !options.resultCacheEnabled()) {
+      return null;
+    }
+    DispatchContext context = dispatchContext;
+    ViewScanner scanner = new DispatchingViewScanner(services.shared().dispatcher(), () -> context);
+    return () -> cache.openReader(context.image(), scanner);
   }
 
   /** Throws {@code failure} unless another attempt may succeed. */

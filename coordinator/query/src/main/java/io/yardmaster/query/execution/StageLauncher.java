@@ -2,22 +2,28 @@ package io.yardmaster.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multiset;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.query.cache.CachingStageRunner;
-import io.yardmaster.query.cache.ResultCache;
+import io.yardmaster.query.cache.CachedStage;
+import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.resource.AttemptResources;
+import io.yardmaster.query.view.StageViews;
+import io.yardmaster.resultcache.store.CacheReader;
+import io.yardmaster.resultcache.view.ViewLookup;
+import io.yardmaster.resultcache.view.ViewState;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the parts of one attempt's plan that run on storage nodes into running stages. */
@@ -28,7 +34,8 @@ final class StageLauncher {
   private static final int LIMIT_STEP_GROWTH = 16;
 
   private final AttemptResources resources;
-  private final @Nullable ResultCache resultCache;
+  private final @Nullable Supplier<CacheReader> cacheReaders;
+  private final boolean isHeavy;
   private final RetryPolicy retryPolicy;
   private final ExecutionProfile profile;
   private final IdentityHashMap<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows =
@@ -37,11 +44,13 @@ final class StageLauncher {
 
   StageLauncher(
       AttemptResources resources,
-      @Nullable ResultCache resultCache,
+      @Nullable Supplier<CacheReader> cacheReaders,
+      boolean isHeavy,
       RetryPolicy retryPolicy,
       ExecutionProfile profile) {
     this.resources = resources;
-    this.resultCache = resultCache;
+    this.cacheReaders = cacheReaders;
+    this.isHeavy = isHeavy;
     this.retryPolicy = retryPolicy;
     this.profile = profile;
   }
@@ -54,20 +63,62 @@ final class StageLauncher {
     broadcastRows.put(broadcast, rows);
   }
 
-  /** Starts the stage below {@code gather}, all of whose broadcasts have been added. */
-  Operator openStage(PhysicalPlan.Gather gather) {
+  /**
+   * Starts the stage below {@code gather}, all of whose broadcasts have been added.
+   *
+   * @param stateMerge null unless an aggregate consumes the stage
+   */
+  Operator openStage(
+      PhysicalPlan.Gather gather, GatheredBytes bytes, @Nullable StateMerge stateMerge) {
     FragmentTemplate template =
         new FragmentTemplate(
             gather.input(), broadcast -> requireNonNull(broadcastRows.get(broadcast)));
-    if (!template.hasExchange()
+    CacheMode mode = CacheMode.selectMode(template, cacheReaders != null, isHeavy);
+    if (mode instanceof CacheMode.Uncached) {
+      profile.addCacheUse(gather, mode::describeMode);
+      return bytes.countBatches(
+          isPreview(template)
+              ? openInGrowingSteps(template)
+              : startProfiled(template, template.createStage(Output.getDefaultInstance())));
+    }
+    CachedStage stage =
+        new CachedStage(
+            requireNonNull(cacheReaders).get(),
+            template,
+            mode instanceof CacheMode.Incremental(StageViews views) ? views : null,
+            resources,
+            createCaller(template, bytes, stateMerge));
+    Operator rows = stage.openRows();
+    Multiset<PartitionSource> sources = stage.countSources();
+    profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
+    return rows;
+  }
+
+  static boolean isPreview(FragmentTemplate template) {
+    return !template.hasExchange()
         && template.getPartitions().size() > 1
-        && isPlainLimit(gather.input())) {
-      return openInGrowingSteps(template);
-    }
-    if (template.hasExchange() || resultCache == null) {
-      return startProfiled(template, template.createStage(Output.getDefaultInstance()));
-    }
-    return new CachingStageRunner(resultCache, template, resources).openStage();
+        && template.getRoot() instanceof PhysicalPlan.Operation(LogicalPlan.Sort sort, _)
+        && sort.keys().isEmpty();
+  }
+
+  private CachedStage.Caller createCaller(
+      FragmentTemplate template, GatheredBytes bytes, @Nullable StateMerge stateMerge) {
+    return new CachedStage.Caller() {
+      @Override
+      public Operator scanPartitions(List<PartitionScan> partitions) {
+        return bytes.countBatches(startProfiled(template, template.createScanStage(partitions)));
+      }
+
+      @Override
+      public void addCachedBytes(long byteCount) {
+        bytes.addCachedBytes(byteCount);
+      }
+
+      @Override
+      public boolean tryConsumeStates(List<ViewLookup> lookups, List<List<ViewState>> states) {
+        return stateMerge != null && stateMerge.tryMergeStates(lookups, states);
+      }
+    };
   }
 
   /** A preview of a table, with LIMIT and no ORDER BY, mostly needs only the first partition. */
@@ -79,7 +130,7 @@ final class StageLauncher {
       Stage stage = template.createScanStage(partitions.subList(start, end));
       steps.add(
           new GatherOperator(
-              template.getTypes(), () -> startProfiled(template, stage), retryPolicy, _ -> {}));
+              template.getTypes(), () -> startProfiled(template, stage), retryPolicy));
     }
     return new UnionAllOperator(template.getTypes(), steps);
   }
@@ -88,10 +139,5 @@ final class StageLauncher {
     StageOutput output = resources.startStage(stage);
     profile.addStage(template.getPhysicalNodes(), output);
     return resources.createReader(output, template.getTypes());
-  }
-
-  private static boolean isPlainLimit(PhysicalPlan node) {
-    return node instanceof PhysicalPlan.Operation(LogicalPlan.Sort sort, _)
-        && sort.keys().isEmpty();
   }
 }

@@ -12,16 +12,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.testing.ExecutorFixture;
+import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,11 +38,14 @@ import org.junit.jupiter.api.Test;
 
 class ResultCacheTest {
   private static final int BUCKET_COUNT = 6;
+  private static final int TABLET_COUNT = 8 * BUCKET_COUNT;
+  private static final String METRIC_PREFIX = "yardmaster.query.result_cache.";
 
   private final TestWarehouse warehouse = new TestWarehouse();
   private final Table events = warehouse.createDailyTable("events");
-  private final ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
   private final LogicalPlan dashboard = sumWeights(scanTable(events), HUB);
+  private final LogicalPlan unmaintainedPlan = scanTable(events, compareColumn(HUB, "equal", 1));
+  private ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
   private final Random random = new Random(1);
 
   @BeforeEach
@@ -51,46 +54,77 @@ class ResultCacheTest {
   }
 
   @Test
-  void rescansOnlyThePartitionThatChanged() {
-    assertThat(runAndCountScannedTablets(dashboard)).isEqualTo(8 * BUCKET_COUNT);
+  void buildsAPlanOnceItRecursAndThenAdvancesItWithoutScans() {
+    makePartitionsLarge();
+    assertThat(runRepeatedly(dashboard, 3)).containsExactly(TABLET_COUNT, TABLET_COUNT, 0);
+
+    warehouse.loadRandomRows(events, 30, random);
+    warehouse.loadRandomRows(events, 30, random);
+
     assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
+  void scansSmallPartitionsInsteadOfWaitingForTheirBuild() {
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    assertThat(runRepeatedly(dashboard, 3)).containsExactly(TABLET_COUNT, 2 * TABLET_COUNT, 0);
+  }
+
+  @Test
+  void rescansOnlyTheChangedPartitionOfAnUnmaintainedPlan() {
+    assertThat(runRepeatedly(unmaintainedPlan, 3)).containsExactly(TABLET_COUNT, TABLET_COUNT, 0);
 
     warehouse.loadRandomRows(events, 1, random);
 
+    assertThat(runRepeatedly(unmaintainedPlan, 2)).containsExactly(BUCKET_COUNT, 0);
+  }
+
+  @Test
+  void rebuildsOnlyThePartitionWithAGap() {
+    makePartitionsLarge();
+    runRepeatedly(dashboard, 2);
+    warehouse.loadRandomRows(events, 1, random);
+
+    fixture.deltas.setMode(FakeDeltaSource.Mode.GAP);
     assertThat(runAndCountScannedTablets(dashboard)).isEqualTo(BUCKET_COUNT);
+
+    fixture.deltas.setMode(FakeDeltaSource.Mode.EXACT);
+    warehouse.loadRandomRows(events, 100, random);
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
   }
 
   @Test
   void sharesEntriesBetweenDateRanges() {
-    runAndCountScannedTablets(
+    runRepeatedly(
         sumWeights(
             scanTable(events, compareColumn(DAY, "greater", 2), compareColumn(DAY, "less", 6)),
-            HUB));
+            HUB),
+        2);
 
     LogicalPlan shiftedRange =
         sumWeights(
             scanTable(
                 events,
                 compareColumn(DAY, "greater_or_equal", 4),
-                compareColumn(DAY, "less_or_equal", 6)),
+                compareColumn(DAY, "less_or_equal", 5)),
             HUB);
 
-    assertThat(runAndCountScannedTablets(shiftedRange)).isEqualTo(BUCKET_COUNT);
+    assertThat(runAndCountScannedTablets(shiftedRange)).isZero();
   }
 
   @Test
-  void answersAnOlderImageAtItsOwnVersionsAndKeepsTheNewerEntry() {
-    MetadataImage olderImage = warehouse.getImage();
-    warehouse.loadRandomRows(events, 5, random);
+  void answersOlderImagesAtTheirOwnVersions() {
+    MetadataImage beforeBuild = warehouse.getImage();
+    warehouse.loadRandomRows(events, 50, random);
+    runRepeatedly(dashboard, 2);
+    warehouse.loadRandomRows(events, 50, random);
+    MetadataImage skippedByEntry = warehouse.getImage();
+    warehouse.loadRandomRows(events, 50, random);
     runAndCountScannedTablets(dashboard);
 
-    List<String> rows =
-        fixture.awaitRows(
-            fixture.startReader(
-                fixture.executor.execute(dashboard, olderImage, ExecutorFixture.OPTIONS)));
-
-    assertThat(rows).isEqualTo(warehouse.computeExpectedRows(dashboard, olderImage));
-    assertThat(fixture.nodes.takeScannedTabletCount()).isPositive();
+    assertThat(runAndCountScannedTablets(dashboard, skippedByEntry)).isZero();
+    assertThat(runAndCountScannedTablets(dashboard, beforeBuild)).isPositive();
     assertThat(runAndCountScannedTablets(dashboard)).isZero();
   }
 
@@ -99,7 +133,7 @@ class ResultCacheTest {
     Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
     warehouse.loadRandomRows(hubs, 20, random);
     LogicalPlan plan = sumWeights(joinOnHub(scanTable(events), scanTable(hubs)), 4 + HUB);
-    runAndCountScannedTablets(plan);
+    runRepeatedly(plan, 2);
 
     warehouse.loadRandomRows(hubs, 20, random);
 
@@ -107,102 +141,147 @@ class ResultCacheTest {
   }
 
   @Test
-  void sharesARunningScanBetweenQueries() {
+  void sharesOneBuildBetweenVersionsEvenIfItsQueryIsCancelled() {
+    makePartitionsLarge();
+    runAndCountScannedTablets(dashboard);
     fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
-    CompletableFuture<List<String>> first = fixture.startReader(fixture.openResult(dashboard));
-    CompletableFuture<List<String>> second = fixture.startReader(fixture.openResult(dashboard));
+    QueryResult first = fixture.openResult(dashboard);
+    CompletableFuture<List<String>> cancelledRows = fixture.startReader(first);
+    warehouse.loadRandomRows(events, 50, random);
+    CompletableFuture<List<String>> laterRows = fixture.startReader(fixture.openResult(dashboard));
 
-    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(8 * BUCKET_COUNT);
-    assertThat(fixture.awaitRows(second))
-        .isEqualTo(fixture.awaitRows(first))
+    first.cancel();
+
+    assertCancelled(cancelledRows);
+    assertThat(fixture.awaitRows(laterRows))
         .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(TABLET_COUNT);
+    fixture.assertNothingLeaked();
   }
 
   @Test
-  void answersAWaitingQueryWhenTheScanningOneIsCancelled() {
+  void sharesTheScanOfAnUnmaintainedPlanUntilItsQueryIsCancelled() {
+    runAndCountScannedTablets(unmaintainedPlan);
     fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
-    QueryResult scanning = fixture.openResult(dashboard);
+    QueryResult scanning = fixture.openResult(unmaintainedPlan);
     CompletableFuture<List<String>> cancelledRows = fixture.startReader(scanning);
     CompletableFuture<List<String>> waitingRows =
-        fixture.startReader(fixture.openResult(dashboard));
+        fixture.startReader(fixture.openResult(unmaintainedPlan));
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(TABLET_COUNT);
 
     scanning.cancel();
 
-    assertThatThrownBy(cancelledRows::join)
-        .cause()
-        .hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+    assertCancelled(cancelledRows);
     assertThat(fixture.awaitRows(waitingRows))
-        .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
-  }
-
-  @Test
-  void cachesAWideScanOnlyOnceItRecurs() {
-    List<PartitionKey> days =
-        LongStream.rangeClosed(0, 8).mapToObj(TestWarehouse::createKey).toList();
-    Table wide =
-        warehouse.createTable("wide", List.of(DAY), TestWarehouse.createRanges(days), List.of(), 2);
-    warehouse.loadRandomRows(wide, 300, random);
-    LogicalPlan plan = sumWeights(scanTable(wide), HUB);
-
-    assertThat(Stream.generate(() -> runAndCountScannedTablets(plan)).limit(3))
-        .containsExactly(20, 20, 0);
+        .isEqualTo(warehouse.computeExpectedRows(unmaintainedPlan, warehouse.getImage()));
+    fixture.assertNothingLeaked();
   }
 
   @Test
   void streamsAnOversizedResultAndDoesNotTryToCacheItAgain() {
-    LogicalPlan firstDays = scanTable(events, compareColumn(DAY, "less", 3));
+    Table wide = warehouse.createUnpartitionedTable("wide", BUCKET_COUNT);
+    warehouse.loadRandomRows(wide, 300, random);
     LogicalPlan plan =
         new LogicalPlan.Join(
-            PlanNode.Join.Kind.INNER, scanTable(events), firstDays, List.of(), null, 1);
-    int probeTabletCount = 8 * BUCKET_COUNT;
+            PlanNode.Join.Kind.INNER, scanTable(wide), scanTable(events), List.of(), null, 1);
 
-    assertThat(runAndCountScannedTablets(plan)).isGreaterThan(2 * probeTabletCount);
-    assertThat(runAndCountScannedTablets(plan)).isEqualTo(probeTabletCount);
+    runRepeatedly(plan, 2); // The plan recurs once its broadcast rows come from the cache.
+
+    assertThat(runRepeatedly(plan, 2)).containsExactly(2 * BUCKET_COUNT, BUCKET_COUNT);
+    fixture.assertNothingLeaked();
   }
 
   @Test
-  void cachesANarrowDateRangeAfterAWideOneWasOversized() {
-    LogicalPlan firstDays = scanTable(events, compareColumn(DAY, "less", 3));
-    UnaryOperator<LogicalPlan> panel =
-        days -> new LogicalPlan.Join(PlanNode.Join.Kind.INNER, days, firstDays, List.of(), null, 1);
-    LogicalPlan oneDay =
-        panel.apply(
-            scanTable(events, compareColumn(DAY, "greater", 3), compareColumn(DAY, "less", 5)));
-    runAndCountScannedTablets(panel.apply(scanTable(events)));
-
-    runAndCountScannedTablets(oneDay);
-
-    assertThat(runAndCountScannedTablets(oneDay)).isZero();
-  }
-
-  @Test
-  void servesEveryValueOfARecurringEqualityFilterFromOneScan() {
+  void servesEveryValueOfARecurringFilterFromOneScan() {
+    makePartitionsLarge();
     LongFunction<LogicalPlan> panel =
         hub -> sumWeights(scanTable(events, compareColumn(HUB, "equal", hub)), DAY);
 
     assertThat(LongStream.of(1, 2, 3, 99).mapToObj(panel).map(this::runAndCountScannedTablets))
-        .containsExactly(8 * BUCKET_COUNT, 8 * BUCKET_COUNT, 0, 0);
+        .containsExactly(TABLET_COUNT, TABLET_COUNT, 0, 0);
   }
 
   @Test
-  void ignoresAnOverflowInRowsThatTheFilterExcludes() {
+  void maintainsOneFilterValueIfRowsOfOthersOverflow() {
+    makePartitionsLarge();
     Expr product =
         Plans.createCall("multiply", Plans.createColumn(HUB), Plans.createConstant(Long.MAX_VALUE));
     LogicalPlan rows =
         new LogicalPlan.Project(
             scanTable(events, compareColumn(HUB, "equal", 1)), List.of(product));
+    LogicalPlan plan = new LogicalPlan.Aggregate(rows, List.of(0), List.of(), 1);
+    runRepeatedly(plan, 3);
 
-    assertThat(fixture.runQuery(new LogicalPlan.Aggregate(rows, List.of(0), List.of(), 1)))
-        .containsExactly("[" + Long.MAX_VALUE + "]");
+    warehouse.loadRandomRows(events, 50, random);
+
+    assertThat(runAndCountScannedTablets(plan)).isZero();
+  }
+
+  @Test
+  void keepsTheEntriesThatSaveMostWhenTheMemoryIsFull() {
+    makePartitionsLarge();
+    Table small = warehouse.createUnpartitionedTable("small", 1);
+    warehouse.loadRandomRows(small, 50, random);
+    restartExecutor(AdmissionSettings.RESULT_CACHE_BYTES, "256KiB");
+    runRepeatedly(dashboard, 2);
+
+    for (int bound = 0; bound < 150; bound++) {
+      runRepeatedly(scanTable(small, compareColumn(TestWarehouse.WEIGHT, "less", bound)), 2);
+    }
+
+    assertThat(fixture.getCount(METRIC_PREFIX + "evictions")).isPositive();
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
+  void releasesTheMemoryAndSubscriptionsOfIdleEntries() {
+    runRepeatedly(dashboard, 2);
+    assertThat(fixture.deltas.getSubscriptionCount()).isPositive();
+
+    fixture.advanceClock(Duration.ofMinutes(61));
+
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+    assertThat(fixture.meterRegistry.get(METRIC_PREFIX + "bytes").gauge().value()).isZero();
+  }
+
+  @Test
+  void dropsAllEntriesAndRaisesAnAlertOnlyIfOneDiffersFromAScan() {
+    runRepeatedly(dashboard, 2);
+    warehouse.loadRandomRows(events, 200, random);
+    runAndCountScannedTablets(dashboard);
+    fixture.advanceClock(Duration.ofSeconds(5));
+    assertThat(fixture.getCount(METRIC_PREFIX + "verifications", "result", "equal")).isPositive();
+    assertThat(fixture.alerts).isEmpty();
+
+    fixture.deltas.setMode(FakeDeltaSource.Mode.LOSE_ROWS);
+    warehouse.loadRandomRows(events, 200, random);
+    fixture.advanceClock(Duration.ofSeconds(5));
+
+    assertThat(fixture.alerts).singleElement().asString().contains("differed from a scan");
+    assertThat(fixture.deltas.getSubscriptionCount()).isZero();
+    assertThat(runAndCountScannedTablets(dashboard)).isPositive();
+  }
+
+  @Test
+  void explainsHowAStageIsCachedAndWhereItsRowsCameFrom() {
+    runRepeatedly(dashboard, 2);
+    QueryResult result = fixture.openResult(dashboard);
+    fixture.awaitRows(fixture.startReader(result));
+
+    assertThat(result.describeExecution())
+        .anyMatch(line -> line.contains("cache=incremental maintainedPartitions=8"));
+    assertThat(fixture.executor.explain(unmaintainedPlan, warehouse.getImage()))
+        .anyMatch(line -> line.contains("cache=singleVersion reason='it has neither an aggregate"));
   }
 
   @Test
   void isBypassedBySessionOptionOrSetting() {
-    runAndCountScannedTablets(dashboard);
+    runRepeatedly(dashboard, 2);
     QueryOptions uncached = new QueryOptions("analyst", Duration.ofMinutes(1), false, 0);
     ExecutorFixture disabled =
         new ExecutorFixture(
             warehouse, Settings.DEFAULTS.with(AdmissionSettings.RESULT_CACHE_BYTES, "0"));
+    disabled.runQuery(dashboard);
     disabled.runQuery(dashboard);
     disabled.nodes.takeExecuteRequests();
 
@@ -214,10 +293,34 @@ class ResultCacheTest {
     assertThat(disabled.nodes.takeExecuteRequests()).isNotEmpty();
   }
 
+  /** Makes scans so costly that queries wait for builds. */
+  private void makePartitionsLarge() {
+    warehouse.setRowCountStatistics(1_000_000);
+  }
+
+  private void restartExecutor(Setting<?> setting, String value) {
+    fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS.with(setting, value));
+  }
+
+  private static void assertCancelled(CompletableFuture<?> rows) {
+    assertThatThrownBy(rows::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+  }
+
+  /** Returns the scanned tablets of each run. */
+  @CanIgnoreReturnValue
+  private List<Integer> runRepeatedly(LogicalPlan plan, int runCount) {
+    return Stream.generate(() -> runAndCountScannedTablets(plan)).limit(runCount).toList();
+  }
+
   @CanIgnoreReturnValue
   private int runAndCountScannedTablets(LogicalPlan plan) {
-    assertThat(fixture.runQuery(plan))
-        .isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    return runAndCountScannedTablets(plan, warehouse.getImage());
+  }
+
+  private int runAndCountScannedTablets(LogicalPlan plan, MetadataImage image) {
+    QueryResult result = fixture.executor.execute(plan, image, ExecutorFixture.OPTIONS);
+    assertThat(fixture.awaitRows(fixture.startReader(result)))
+        .isEqualTo(warehouse.computeExpectedRows(plan, image));
     return fixture.nodes.takeScannedTabletCount();
   }
 }

@@ -81,7 +81,7 @@ class DistributedQueryExecutorTest {
         .isEqualTo(
             """
             Aggregate groups=[hub] calls=[$3=SUM($1), $4=SUM($2)]
-              Gather from storage nodes
+              Gather from storage nodes cache=none reason='the cache is turned off'
                 Aggregate groups=[hub] calls=[$1=COUNT(), $2=SUM(weight)]
                   Scan events partitions=3/8 tablets=18 columns=[day, id, hub, weight] predicates=[less(hub, 4)]\
             """);

@@ -38,7 +38,7 @@ class GatherOperatorTest {
             new RequestControl(admission, "analyst", Duration.ofMinutes(1)),
             admission.getMemory(MemoryShare.QUERIES));
 
-    try (GatherOperator gather = new GatherOperator(List.of(), stageOpener, retryPolicy, _ -> {})) {
+    try (GatherOperator gather = new GatherOperator(List.of(), stageOpener, retryPolicy)) {
       assertThat(gather.readBatch()).isNull();
     }
 

@@ -3,6 +3,7 @@ package io.yardmaster.query.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
@@ -13,14 +14,19 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.resultcache.store.CacheEnvironment;
+import io.yardmaster.resultcache.store.ResultCache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -34,6 +40,8 @@ public final class ExecutorFixture {
   public final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   public final Set<Long> deadNodeIds = ConcurrentHashMap.newKeySet();
   public final FakeStorageNodes nodes;
+  public final FakeDeltaSource deltas;
+  public final List<String> alerts = new CopyOnWriteArrayList<>();
   public final QueryExecutor executor;
   private final TestWarehouse warehouse;
   private final List<Thread> readerThreads = new ArrayList<>();
@@ -41,6 +49,8 @@ public final class ExecutorFixture {
   public ExecutorFixture(TestWarehouse warehouse, Settings settings) {
     this.warehouse = warehouse;
     nodes = new FakeStorageNodes(warehouse, eventLoop);
+    deltas = new FakeDeltaSource(warehouse);
+    Admission admission = new Admission(settings, meterRegistry, new DeferringEventLoop(eventLoop));
     executor =
         new DistributedQueryExecutor(
             settings,
@@ -48,8 +58,23 @@ public final class ExecutorFixture {
             nodes,
             nodeId -> !deadNodeIds.contains(nodeId),
             warehouse::getImage,
-            new Admission(settings, meterRegistry, new DeferringEventLoop(eventLoop)),
-            new Random(1));
+            admission,
+            new Random(1),
+            dispatcher ->
+                ResultCache.start(
+                    new CacheEnvironment(
+                        settings,
+                        meterRegistry,
+                        admission,
+                        warehouse::getImage,
+                        deltas,
+                        image ->
+                            DispatchingViewScanner.createDetached(
+                                dispatcher, admission.getClock(), image),
+                        Runnable::run,
+                        Runnable::run,
+                        new Random(1),
+                        alerts::add)));
   }
 
   public QueryResult openResult(LogicalPlan plan) {
@@ -88,14 +113,31 @@ public final class ExecutorFixture {
     return rows.resultNow();
   }
 
-  public double getCount(String counterName) {
-    return meterRegistry.get(counterName).counter().count();
+  /** Runs the timers that are due within {@code duration}. */
+  public void advanceClock(Duration duration) {
+    CompletableFuture<Duration> end = new CompletableFuture<>();
+    eventLoop.schedule(duration, () -> end.complete(duration));
+    while (!end.isDone()) {
+      eventLoop.runNextTimer();
+    }
   }
 
+  public double getCount(String counterName, String... tags) {
+    return meterRegistry.get(counterName).tags(tags).counter().count();
+  }
+
+  /** Lets the builds of the result cache end first, since they outlive their queries. */
   public void assertNothingLeaked() {
+    long deadlineNanos = eventLoop.nanoTime() + Duration.ofMinutes(10).toNanos();
+    Gauge builds =
+        meterRegistry.get("yardmaster.admission.used").tag("resource", "cache_builds").gauge();
+    while (builds.value() > 0 && eventLoop.nanoTime() < deadlineNanos) {
+      eventLoop.runNextTimer();
+    }
     assertThat(nodes.getOpenFragmentCount()).as("open fragments").isZero();
 
     assertThat(meterRegistry.get("yardmaster.admission.used").gauges())
+        .filteredOn(gauge -> !Objects.equals(gauge.getId().getTag("resource"), "result_cache"))
         .allMatch(gauge -> gauge.value() == 0);
   }
 

@@ -54,7 +54,15 @@ final class MetricDescriptions implements MeterFilter {
           "Queries started again, with another plan or without a node";
       case "yardmaster.query.result_cache.requests" ->
           "Partitions taken from the result cache (hit) or scanned (miss)";
-      case "yardmaster.query.result_cache.shared" -> "Waits for the running scan of another query";
+      case "yardmaster.query.result_cache.shared" -> "Waits for a build that another query started";
+      case "yardmaster.query.result_cache.builds" ->
+          "Builds of cache entries: scanned, copied from a peer, or failed";
+      case "yardmaster.query.result_cache.advances" ->
+          "Cache entries that advanced to a later version, or were dropped instead";
+      case "yardmaster.query.result_cache.evictions" -> "Cache entries evicted for lack of memory";
+      case "yardmaster.query.result_cache.verifications" ->
+          "Comparisons of a cache entry with a fresh scan";
+      case "yardmaster.query.result_cache.entries" -> "Entries in the result cache";
       case "yardmaster.query.result_cache.bytes" -> "Size of the result cache";
       case "yardmaster.rpc.calls" -> "Calls to storage nodes and coordinators, by lane";
       case "yardmaster.rpc.request.bytes" -> "Request bytes of outgoing calls, by lane";

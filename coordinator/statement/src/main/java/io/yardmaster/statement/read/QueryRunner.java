@@ -101,17 +101,11 @@ public final class QueryRunner {
 
   /** Starts {@code plan} under the statement's snapshot, deadline and cancellation. */
   public QueryResult openResult(StatementContext context, QueryPlan plan) {
-    return openResult(
-        context, plan, context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE));
-  }
-
-  private QueryResult openResult(
-      StatementContext context, QueryPlan plan, boolean usesResultCache) {
     QueryOptions options =
         new QueryOptions(
             context.getIdentity().user(),
             context.getRemainingTime(),
-            usesResultCache,
+            context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE),
             context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
     QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
     context.runOnCancellation(result::cancel);
@@ -165,7 +159,7 @@ public final class QueryRunner {
   }
 
   private List<String> analyzePlan(StatementContext context, QueryPlan plan) {
-    try (QueryResult result = openResult(context, plan, /* usesResultCache= */ false)) {
+    try (QueryResult result = openResult(context, plan)) {
       while (result.nextBatch() != null) {
         // Only the statistics are needed.
       }

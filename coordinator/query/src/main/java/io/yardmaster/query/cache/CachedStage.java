@@ -1,0 +1,264 @@
+package io.yardmaster.query.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.operator.MemoryReservation;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.UnionAllOperator;
+import io.yardmaster.engine.operator.ValuesOperator;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.query.dispatch.FragmentTemplate;
+import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.query.resource.AttemptResources;
+import io.yardmaster.query.view.StageViews;
+import io.yardmaster.resultcache.store.CacheReader;
+import io.yardmaster.resultcache.store.EntryDefinition;
+import io.yardmaster.resultcache.store.EntryState;
+import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import io.yardmaster.resultcache.view.ViewLookup;
+import io.yardmaster.resultcache.view.ViewState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one stage without exchanges through the {@link ResultCache}. Each partition is answered from
+ * maintained views, else from the fragment's result at the same version, else by a scan. Whatever
+ * fails in the cache ends in that scan, so one query's failure never fails another. Confined to the
+ * query's thread.
+ */
+public final class CachedStage {
+  /** The parts of the query that the stage calls. */
+  public interface Caller {
+    /** Starts the stage's fragment on {@code partitions}. */
+    Operator scanPartitions(List<PartitionScan> partitions);
+
+    /** Counts rows that the cache contributes. It may throw to have the query planned again. */
+    void addCachedBytes(long byteCount);
+
+    /**
+     * Returns true if the stage's consumer took its result from these states, and needs no rows.
+     */
+    boolean tryConsumeStates(List<ViewLookup> lookups, List<List<ViewState>> states);
+  }
+
+  /** The second attempt builds the entries that a gap or an exhausted state has dropped. */
+  private static final int MAX_ATTEMPT_COUNT = 2;
+
+  private final FragmentTemplate template;
+  private final @Nullable StageViews views;
+  private final AttemptResources resources;
+  private final Caller caller;
+  private final CacheReader reader;
+  private final MemoryReservation memory;
+  private final List<PartitionRead> partitions = new ArrayList<>();
+  private final List<Batch> answers = new ArrayList<>();
+  private long answerBytes;
+  private @Nullable PartitionScan previousScan;
+  private List<List<EntryDefinition>> previousFragment = List.of();
+
+  /** {@code views} is null if the stage cannot be maintained. The stage closes {@code reader}. */
+  public CachedStage(
+      CacheReader reader,
+      FragmentTemplate template,
+      @Nullable StageViews views,
+      AttemptResources resources,
+      Caller caller) {
+    this.template = template;
+    this.views = views;
+    this.resources = resources;
+    this.caller = caller;
+    this.reader = reader;
+    this.memory = resources.createReservation();
+    for (PartitionScan scan : template.getPartitions()) {
+      partitions.add(
+          new PartitionRead(scan, views == null ? List.of() : views.listCandidates(scan)));
+    }
+  }
+
+  /** Waits for the cached partitions, and starts the scan of the others. Call it once. */
+  public Operator openRows() {
+    List<Operator> parts = new ArrayList<>();
+    try (reader) {
+      if (views != null) {
+        readMaintainedViews(views);
+      }
+      readRemainingPartitions(parts);
+      if (!answers.isEmpty()) {
+        parts.add(finishAnswers(requireNonNull(views)));
+      }
+      recordRequests();
+    } catch (RuntimeException e) {
+      parts.forEach(Operator::close);
+      memory.release();
+      throw e;
+    }
+    return parts.size() == 1 ? parts.getFirst() : new UnionAllOperator(template.getTypes(), parts);
+  }
+
+  /** Returns the source of each partition, after {@link #openRows}. */
+  public Multiset<PartitionSource> countSources() {
+    return EnumMultiset.create(
+        Lists.transform(partitions, PartitionRead::getSource), PartitionSource.class);
+  }
+
+  /** The query holds no permit for this stage yet, so waiting for a build blocks no other. */
+  private void readMaintainedViews(StageViews stageViews) {
+    List<PartitionRead> pending = partitions;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
+      List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
+      boolean awaitsBuilds =
+          CacheReader.shouldAwaitBuilds(Lists.transform(misses, partition -> partition.tablets));
+      handleMisses(misses, PartitionRead::listCandidateDefinitions, awaitsBuilds);
+
+      List<PartitionRead> found =
+          pending.stream().filter(partition -> partition.read != null).toList();
+      found.forEach(partition -> partition.awaitStates(resources.getControl()));
+      if (!stageViews.hasUpperOperators() && tryConsumeStates()) {
+        answers.clear();
+        return;
+      }
+      found.forEach(this::computeAnswer);
+      pending = listMisses(found);
+    }
+  }
+
+  private void readRemainingPartitions(List<Operator> parts) {
+    List<PartitionRead> remaining = listMisses(partitions);
+    List<PartitionRead> misses = findStates(remaining, this::getFragment);
+    // Before the claims, so that no query waits for one that is itself in a queue.
+    resources.admitScans(listScans(misses));
+    // While the query was queued, the entries that were missing may have been built.
+    var _ = findStates(misses, PartitionRead::listCandidateDefinitions);
+    misses.forEach(this::computeAnswer);
+    remaining = remaining.stream().filter(partition -> partition.states == null).toList();
+    misses = listMisses(misses);
+    handleMisses(misses, this::getFragment, /* awaitsBuilds= */ true);
+
+    List<PartitionRead> found =
+        remaining.stream().filter(partition -> partition.read != null).toList();
+    scanPartitions(listMisses(misses), parts);
+    List<Batch> batches = new ArrayList<>();
+    for (PartitionRead partition : found) {
+      partition.awaitStates(resources.getControl());
+      if (partition.states != null
+          && partition.states.getFirst() instanceof EntryState.SingleVersion state) {
+        caller.addCachedBytes(state.getRetainedBytes());
+        batches.add(state.rows());
+      }
+    }
+    scanPartitions(listMisses(found), parts);
+    if (!batches.isEmpty()) {
+      parts.add(new ValuesOperator(template.getTypes(), batches.iterator()));
+    }
+  }
+
+  /** Looks each of {@code selected} up, and returns the misses. */
+  private List<PartitionRead> findStates(
+      List<PartitionRead> selected,
+      Function<PartitionRead, List<List<EntryDefinition>>> candidates) {
+    for (PartitionRead partition : selected) {
+      resources.getControl().checkRunning();
+      partition.read = reader.findStates(candidates.apply(partition), partition.tablets);
+    }
+    return listMisses(selected);
+  }
+
+  private void handleMisses(
+      List<PartitionRead> misses,
+      Function<PartitionRead, List<List<EntryDefinition>>> candidates,
+      boolean awaitsBuilds) {
+    for (PartitionRead partition : misses) {
+      partition.read =
+          reader.handleMiss(candidates.apply(partition), partition.tablets, awaitsBuilds);
+    }
+    reader.startBuilds();
+  }
+
+  private boolean tryConsumeStates() {
+    return Iterables.all(partitions, partition -> partition.states != null)
+        && caller.tryConsumeStates(
+            Lists.transform(partitions, PartitionRead::getLookup),
+            Lists.transform(partitions, PartitionRead::getViewStates));
+  }
+
+  /** Adds the answer of the partition's maintained views, or else discards its read. */
+  private void computeAnswer(PartitionRead partition) {
+    partition.awaitStates(resources.getControl());
+    if (partition.states == null) {
+      return;
+    }
+    Answer answer;
+    try {
+      answer = partition.getLookup().computeAnswer(partition.getViewStates());
+    } catch (EngineException _) {
+      answer = new Answer.Unavailable(); // Only the query's own scan decides whether it fails.
+    }
+    switch (answer) {
+      case Answer.Rows(Batch rows) -> addAnswer(rows);
+      case Answer.Unavailable _ -> partition.skipCandidate();
+      case Answer.Rebuild(List<ViewDefinition> newViews) -> {
+        newViews.forEach(view -> reader.replaceView(view, partition.tablets));
+        partition.discardRead();
+      }
+    }
+  }
+
+  private void addAnswer(Batch rows) {
+    long byteCount = rows.getRetainedBytes();
+    caller.addCachedBytes(byteCount);
+    answerBytes += byteCount;
+    memory.resize(answerBytes);
+    resources.checkCanContinue();
+    answers.add(rows);
+  }
+
+  private Operator finishAnswers(StageViews stageViews) {
+    return stageViews.finishRows(
+        new ValuesOperator(stageViews.getAnswerTypes(), answers.iterator()),
+        resources.getOperatorFactory(),
+        resources::createReservation);
+  }
+
+  private void scanPartitions(List<PartitionRead> selected, List<Operator> parts) {
+    if (!selected.isEmpty()) {
+      parts.add(caller.scanPartitions(listScans(selected)));
+    }
+  }
+
+  /** Neighboring partitions mostly have the same fragment, which is then encoded once. */
+  private List<List<EntryDefinition>> getFragment(PartitionRead partition) {
+    PartitionScan scan = partition.scan;
+    if (previousScan == null
+        || !previousScan.conjuncts().equals(scan.conjuncts())
+        || !previousScan.buckets().equals(scan.buckets())) {
+      previousScan = scan;
+      previousFragment = List.of(List.of(new FragmentDefinition(template, scan)));
+    }
+    return previousFragment;
+  }
+
+  private void recordRequests() {
+    int hitCount = 0;
+    for (PartitionRead partition : partitions) {
+      hitCount += partition.read != null && !partition.read.awaitsBuild() ? 1 : 0;
+    }
+    reader.recordRequests(hitCount, partitions.size() - hitCount);
+  }
+
+  private static List<PartitionRead> listMisses(List<PartitionRead> selected) {
+    return selected.stream().filter(partition -> partition.read == null).toList();
+  }
+
+  private static List<PartitionScan> listScans(List<PartitionRead> selected) {
+    return List.copyOf(Lists.transform(selected, partition -> partition.scan));
+  }
+}

@@ -1,0 +1,45 @@
+package io.yardmaster.query.execution;
+
+import io.yardmaster.query.dispatch.FragmentTemplate;
+import io.yardmaster.query.view.StageViews;
+
+/** How the result cache can serve one stage. */
+sealed interface CacheMode {
+  /** Its entries advance with each commit. */
+  record Incremental(StageViews views) implements CacheMode {}
+
+  /** Its entries serve only the version that was scanned. */
+  record SingleVersion(String reason) implements CacheMode {}
+
+  record Uncached(String reason) implements CacheMode {}
+
+  /**
+   * {@code isHeavy} is {@link PlanCost#isHeavy}: such expressions run only under a query's permit.
+   */
+  static CacheMode selectMode(FragmentTemplate template, boolean isCacheEnabled, boolean isHeavy) {
+    if (!isCacheEnabled) {
+      return new Uncached("the cache is turned off");
+    }
+    if (template.hasExchange()) {
+      return new Uncached("the stage exchanges rows between nodes");
+    }
+    if (StageLauncher.isPreview(template)) {
+      return new Uncached("a LIMIT without ORDER BY ends the scan early");
+    }
+    if (isHeavy) {
+      return new SingleVersion("its expressions are too costly to evaluate for each load");
+    }
+    StageViews views = StageViews.analyze(template.getRoot(), template.getBroadcastRows());
+    String reason = views.getUnsupportedReason();
+    return reason == null ? new Incremental(views) : new SingleVersion(reason);
+  }
+
+  /** Returns the text that EXPLAIN appends to the stage's Gather. */
+  default String describeMode() {
+    return switch (this) {
+      case Incremental _ -> " cache=incremental";
+      case SingleVersion(String reason) -> " cache=singleVersion reason='%s'".formatted(reason);
+      case Uncached(String reason) -> " cache=none reason='%s'".formatted(reason);
+    };
+  }
+}

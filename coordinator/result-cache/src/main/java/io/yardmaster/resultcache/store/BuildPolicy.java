@@ -1,0 +1,117 @@
+package io.yardmaster.resultcache.store;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
+import com.google.common.hash.HashCode;
+import io.yardmaster.common.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/** Decides which of the views that could have served a miss is built, and when. Thread-safe. */
+final class BuildPolicy {
+  /** Grouping, sending and merging a state costs about this much more than the scan alone. */
+  private static final double BUILD_COST_PER_BYTE = 0.5;
+
+  private static final int MAX_HISTORY_SIZE = 50_000;
+
+  /** In ascending order of precedence among the views of one lookup. */
+  private enum Decision {
+    BUILD,
+    /** The view is worth its memory, but its misses have not yet cost as much as its build. */
+    DEFER,
+    REJECT
+  }
+
+  private record TableView(HashCode fingerprint, long tableId) {}
+
+  /** The size of a view's state in one partition, from which that in others is estimated. */
+  private record SizeSample(long scanCost, long stateBytes) {
+    /** A view is assumed small until its first build. */
+    static final SizeSample UNKNOWN = new SizeSample(1, 0);
+
+    /** Groups grow between not at all and linearly with the rows; this is the geometric mean. */
+    long estimateStateBytes(PartitionTablets tablets) {
+      return (long) (stateBytes * Math.sqrt((double) tablets.estimateScanCost() / scanCost));
+    }
+  }
+
+  private final EntryStore store;
+  private final EventLoop clock;
+
+  /** A view gets entries only once it recurs, so a query that never does costs one record here. */
+  private final Map<TableView, SizeSample> history =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_HISTORY_SIZE)
+          .<TableView, SizeSample>build()
+          .asMap();
+
+  BuildPolicy(EntryStore store, EventLoop clock) {
+    this.store = store;
+    this.clock = clock;
+  }
+
+  /**
+   * Records the miss, and returns the index of the first of {@code candidates} that is worth its
+   * memory, unless it is too early to build it.
+   *
+   * @param newFingerprints the definitions that this query was the first to miss; it is updated
+   */
+  OptionalInt selectCandidate(
+      List<List<EntryDefinition>> candidates,
+      PartitionTablets tablets,
+      Set<HashCode> newFingerprints) {
+    for (int index = 0; index < candidates.size(); index++) {
+      Decision decision = Decision.BUILD;
+      for (EntryDefinition definition : candidates.get(index)) {
+        decision = Comparators.max(decision, recordMiss(definition, tablets, newFingerprints));
+      }
+      if (decision != Decision.REJECT) {
+        return decision == Decision.BUILD ? OptionalInt.of(index) : OptionalInt.empty();
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  void recordStateBytes(CacheEntry.Claim claim, long stateBytes) {
+    claim.getEntry().getStatistics().recordBuild(stateBytes);
+    history.put(
+        new TableView(claim.definition.getFingerprint(), claim.tablets.partition().tableId()),
+        new SizeSample(claim.tablets.estimateScanCost(), stateBytes));
+  }
+
+  private Decision recordMiss(
+      EntryDefinition definition, PartitionTablets tablets, Set<HashCode> newFingerprints) {
+    if (newFingerprints.contains(definition.getFingerprint())) {
+      return Decision.REJECT;
+    }
+    SizeSample sample =
+        history.putIfAbsent(
+            new TableView(definition.getFingerprint(), tablets.partition().tableId()),
+            SizeSample.UNKNOWN);
+    if (sample == null) {
+      newFingerprints.add(definition.getFingerprint());
+      return Decision.REJECT;
+    }
+    CacheEntry entry = store.findOrCreateEntry(new EntryKey(definition, tablets));
+    if (entry == null) {
+      return Decision.REJECT;
+    }
+
+    long nowNanos = clock.nanoTime();
+    EntryStatistics statistics = entry.getStatistics();
+    statistics.recordMiss(tablets.estimateScanCost(), nowNanos);
+    if (entry.canServe(tablets.getVersion())) {
+      return Decision.BUILD;
+    }
+    long stateBytes = statistics.findStateBytes().orElse(sample.estimateStateBytes(tablets));
+    if (statistics.isInBackoff(nowNanos) || !store.wouldRetain(entry, stateBytes, nowNanos)) {
+      return Decision.REJECT;
+    }
+    return statistics.getMissedCost() >= stateBytes * BUILD_COST_PER_BYTE
+        ? Decision.BUILD
+        : Decision.DEFER;
+  }
+}

@@ -1,0 +1,192 @@
+package io.yardmaster.resultcache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.yardmaster.admission.AdmissionQueue;
+import io.yardmaster.admission.Permit;
+import io.yardmaster.admission.RejectedException;
+import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.metadata.MetadataImage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fulfills or abandons every claim that it is given: with a copy from a peer if one has the entry,
+ * and otherwise with a scan. Thread-safe, and never blocks.
+ */
+final class BuildScheduler {
+  private static final Logger logger = LoggerFactory.getLogger(BuildScheduler.class);
+
+  // A node's plan repeats the build plan for each partition, with the rows of its broadcasts.
+  private static final int MAX_PARTITIONS_PER_SCAN = 32;
+  private static final long MAX_PLAN_BYTES = 256 << 10;
+
+  private final EntryServices services;
+  private final EntryStore store;
+  private final BuildPolicy policy;
+  private final EntryCopier copier;
+  private final AdmissionQueue queue;
+  private final Executor buildExecutor;
+  private final Function<MetadataImage, ViewScanner> scannerFactory;
+
+  BuildScheduler(
+      CacheEnvironment environment,
+      EntryServices services,
+      EntryStore store,
+      BuildPolicy policy,
+      EntryCopier copier) {
+    this.services = services;
+    this.store = store;
+    this.policy = policy;
+    this.copier = copier;
+    this.queue = environment.admission().getQueue(ResourceGroup.CACHE_BUILDS);
+    this.buildExecutor = environment.buildExecutor();
+    this.scannerFactory = environment.scannerFactory();
+  }
+
+  static int getMaxPartitionsPerScan(EntryDefinition definition) {
+    return Math.clamp(MAX_PLAN_BYTES / definition.computePlanBytes(), 1, MAX_PARTITIONS_PER_SCAN);
+  }
+
+  boolean hasBacklog() {
+    return queue.getWaitingCount() > 0;
+  }
+
+  /** Builds entries of one definition at once, with the scanner of the query that claimed them. */
+  void startSingleVersionBuilds(List<CacheEntry.Claim> claims, ViewScanner scanner) {
+    var _ = scanEntries(claims, scanner, services.executor(), Long.MAX_VALUE);
+  }
+
+  /** Builds entries of one definition at the versions of {@code image}. */
+  void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
+    ViewScanner scanner = scannerFactory.apply(image);
+    if (claims.getFirst().isReplacement) {
+      queueScans(claims, scanner); // A peer's state may be as exhausted as the replaced one.
+    } else {
+      var _ =
+          copier
+              .startCopies(claims, image)
+              .thenAcceptAsync(copies -> copyOrScan(claims, copies, scanner), services.executor());
+    }
+  }
+
+  /** Runs {@code scan} once the queue grants its fragments, and holds them until it ends. */
+  <T> CompletableFuture<T> runWithPermit(
+      String user, long fragmentCount, Supplier<CompletableFuture<T>> scan) {
+    try {
+      Permit permit = queue.requestPermit(user, fragmentCount);
+      return permit.getGrant().thenCompose(_ -> scan.get()).whenComplete((_, _) -> permit.close());
+    } catch (RejectedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  ViewScan createScan(EntryDefinition definition, ViewScanner scanner) {
+    return new ViewScan(definition, scanner, store, services.memory(), buildExecutor);
+  }
+
+  private void copyOrScan(
+      List<CacheEntry.Claim> claims,
+      Map<CacheEntry.Claim, CompletableFuture<EntryState>> copies,
+      ViewScanner scanner) {
+    queueScans(claims.stream().filter(claim -> !copies.containsKey(claim)).toList(), scanner);
+    copies.forEach(
+        (claim, copy) -> {
+          var _ =
+              copy.whenComplete(
+                  (state, failure) -> {
+                    if (failure == null) {
+                      fulfillClaim(claim, state, services.metrics().copiedBuilds);
+                    } else {
+                      logger.debug("Cannot copy the entry {}", claim.getEntry().getKey(), failure);
+                      queueScan(List.of(claim), scanner);
+                    }
+                  });
+        });
+  }
+
+  /** Small partitions share a scan, and so one call to each node. */
+  private void queueScans(List<CacheEntry.Claim> claims, ViewScanner scanner) {
+    int start = 0;
+    for (int end = 1; end <= claims.size(); end++) {
+      if (end == claims.size()
+          || end - start == getMaxPartitionsPerScan(claims.getFirst().definition)
+          || countFragments(claims.subList(start, end + 1)) > getMaxFragmentCount()) {
+        queueScan(claims.subList(start, end), scanner);
+        start = end;
+      }
+    }
+  }
+
+  private void queueScan(List<CacheEntry.Claim> claims, ViewScanner scanner) {
+    long fragmentCount = Math.min(countFragments(claims), getMaxFragmentCount());
+    // Tables share the queue fairly, so that the builds of one do not delay all dashboards.
+    var _ =
+        runWithPermit(
+                "table " + claims.getFirst().tablets.partition().tableId(),
+                fragmentCount,
+                () -> scanEntries(claims, scanner, buildExecutor, fragmentCount))
+            .whenComplete((_, _) -> claims.forEach(CacheEntry.Claim::abandon));
+  }
+
+  /** One build leaves half of the permits to others. */
+  private long getMaxFragmentCount() {
+    return Math.ceilDiv(queue.getBudget().getLimit(), 2);
+  }
+
+  private static long countFragments(List<CacheEntry.Claim> claims) {
+    return (long)
+        Math.ceil(
+            claims.stream().mapToDouble(claim -> claim.tablets.estimateFragmentCount()).sum());
+  }
+
+  private CompletableFuture<Map<Long, EntryState>> scanEntries(
+      List<CacheEntry.Claim> claims, ViewScanner scanner, Executor executor, long fragmentCount) {
+    CompletableFuture<Map<Long, EntryState>> scan =
+        new ViewScan(claims.getFirst().definition, scanner, store, services.memory(), executor)
+            .computeStates(claims.stream().map(claim -> claim.tablets).toList(), fragmentCount);
+    // The query that owns the claims of a single version abandons them when it ends.
+    var _ = claims.getFirst().getState().thenRun(() -> scan.cancel(false));
+    return scan.whenComplete(
+        (states, failure) -> {
+          for (CacheEntry.Claim claim : claims) {
+            if (failure == null) {
+              EntryState state = requireNonNull(states.get(claim.tablets.partition().id()));
+              fulfillClaim(claim, state, services.metrics().scannedBuilds);
+            } else {
+              abandonClaim(claim, failure);
+            }
+          }
+        });
+  }
+
+  private void fulfillClaim(CacheEntry.Claim claim, EntryState state, Counter counter) {
+    counter.increment();
+    policy.recordStateBytes(claim, state.getRetainedBytes());
+    store.evictEntriesFor(state.getRetainedBytes());
+    claim.fulfill(state);
+  }
+
+  private void abandonClaim(CacheEntry.Claim claim, Throwable failure) {
+    logger.debug("Cannot build the entry {}", claim.getEntry().getKey(), failure);
+    services.metrics().failedBuilds.increment();
+    EntryStatistics statistics = claim.getEntry().getStatistics();
+    if (failure instanceof ViewScan.OversizedStateException oversized) {
+      if (oversized.partitionId == claim.tablets.partition().id()) {
+        policy.recordStateBytes(claim, oversized.byteCount);
+        statistics.recordOversizedState(services.clock().nanoTime());
+      }
+    } else if (!(failure instanceof CancellationException)) {
+      statistics.recordFailure(services.clock().nanoTime());
+    }
+    claim.abandon();
+  }
+}

@@ -1,0 +1,291 @@
+package io.yardmaster.resultcache.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.delta.Delta;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import io.yardmaster.resultcache.view.ViewState;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The states of one view over one partition at its recent versions. Thread-safe.
+ *
+ * <p>Each state is a future, which never fails, and is empty if the state could not be computed. A
+ * running build is the future of its version, and a later version is the future of the one before
+ * it plus the deltas between them. So queries at any version share one build and each advance.
+ */
+final class CacheEntry {
+  /** The map's node, the statistics, the futures and the objects of a small state. */
+  static final int OVERHEAD_BYTES = 1_024;
+
+  private static final Logger logger = LoggerFactory.getLogger(CacheEntry.class);
+
+  /** A superseded state serves the queries that pinned their image before the next one. */
+  private static final Duration SUPERSEDED_RETENTION = Duration.ofSeconds(3);
+
+  /** The cost of applying one small delta. */
+  private static final long COST_PER_DELTA = 50;
+
+  private static final class Version {
+    final CompletableFuture<Optional<EntryState>> state = new CompletableFuture<>();
+    boolean isStored;
+    long storedNanos;
+  }
+
+  private final EntryKey key;
+  private final EntryServices services;
+  private final EntryStatistics statistics;
+
+  // Guarded by this.
+  private final NavigableMap<Long, Version> versions = new TreeMap<>();
+  private final Reservation memory;
+  private DeltaSource.@Nullable Subscription subscription;
+  private List<Column> inputColumns = List.of();
+  private @Nullable MaintainedDefinition replacement;
+  private IntList buckets = IntList.of();
+  private long reservedBytes;
+  private boolean hasAdvanced;
+  private boolean isClosed;
+
+  CacheEntry(EntryKey key, EntryServices services) {
+    this.key = key;
+    this.services = services;
+    this.statistics = new EntryStatistics(services.clock().nanoTime());
+    this.memory = new Reservation(services.memory());
+  }
+
+  /** The right to compute the state from which an entry advances. */
+  final class Claim {
+    final EntryDefinition definition;
+    final PartitionTablets tablets;
+    final boolean isReplacement;
+    private final Version version = new Version();
+
+    private Claim(EntryDefinition definition, PartitionTablets tablets, boolean isReplacement) {
+      this.definition = definition;
+      this.tablets = tablets;
+      this.isReplacement = isReplacement;
+    }
+
+    CacheEntry getEntry() {
+      return CacheEntry.this;
+    }
+
+    CompletableFuture<Optional<EntryState>> getState() {
+      return version.state;
+    }
+
+    void fulfill(EntryState state) {
+      completeVersion(tablets.getVersion(), version, state);
+    }
+
+    /** Has no effect after {@link #fulfill}. */
+    void abandon() {
+      if (!version.state.isDone()) {
+        completeVersion(tablets.getVersion(), version, null);
+      }
+    }
+  }
+
+  EntryKey getKey() {
+    return key;
+  }
+
+  EntryStatistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the entry's tablets in {@code image}, unless their partition has been purged. */
+  synchronized @Nullable PartitionTablets findTablets(MetadataImage image) {
+    Partition partition = image.partitions().get(key.partitionId());
+    return partition == null ? null : new PartitionTablets(partition, buckets);
+  }
+
+  synchronized boolean hasAdvanced() {
+    return hasAdvanced;
+  }
+
+  /** Returns the bytes of the states, which is 0 until a build has finished. */
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  synchronized boolean isMaintained() {
+    return subscription != null;
+  }
+
+  synchronized boolean isBuilding() {
+    return !versions.isEmpty() && reservedBytes == 0;
+  }
+
+  /** Returns whether {@code version} follows from a stored state or a running build. */
+  synchronized boolean canServe(long version) {
+    return isMaintained() ? versions.floorKey(version) != null : versions.containsKey(version);
+  }
+
+  /** Returns null if the entry has a state or a build that makes another build useless. */
+  synchronized @Nullable Claim tryClaim(EntryDefinition requested, PartitionTablets tablets) {
+    if (isClosed || isMaintained() || versions.ceilingKey(tablets.getVersion()) != null) {
+      return null;
+    }
+    buckets = tablets.buckets();
+    if (requested instanceof MaintainedDefinition(ViewDefinition view)) {
+      inputColumns = view.getInputColumns();
+      subscription = services.deltas().subscribe(key.partitionId());
+    }
+    Claim claim =
+        new Claim(requireNonNullElse(replacement, requested), tablets, replacement != null);
+    versions.put(tablets.getVersion(), claim.version);
+    return claim;
+  }
+
+  /**
+   * Returns the state at {@code version}. If its predecessor and the deltas are available, the
+   * calling thread computes it. The entry is dropped if that costs more than {@code maxCost}.
+   */
+  CompletableFuture<Optional<EntryState>> getState(long version, long maxCost) {
+    Map.Entry<Long, Version> base;
+    List<Column> columns;
+    Version next;
+    synchronized (this) {
+      base = versions.floorEntry(version);
+      if (base != null && base.getKey() == version) {
+        return base.getValue().state;
+      }
+      if (base == null || !isMaintained()) {
+        return completedFuture(Optional.empty());
+      }
+      columns = inputColumns;
+      hasAdvanced = true;
+      next = new Version();
+      versions.put(version, next);
+    }
+
+    CompletableFuture<Optional<EntryState>> baseState = base.getValue().state;
+    CompletableFuture<Optional<List<Delta>>> deltas =
+        (version - base.getKey()) * COST_PER_DELTA > maxCost
+            ? completedFuture(Optional.empty())
+            : services.deltas().readDeltas(key.partitionId(), base.getKey(), version, columns);
+    Runnable advance =
+        () ->
+            completeVersion(
+                version,
+                next,
+                baseState.join().map(state -> applyDeltas(state, deltas.join())).orElse(null));
+    if (baseState.isDone() && deltas.isDone()) {
+      advance.run();
+    } else {
+      var _ = baseState.runAfterBothAsync(deltas, advance, services.executor());
+    }
+    return next.state;
+  }
+
+  /**
+   * Drops the states if they serve {@code version}; later builds then use {@code newDefinition}.
+   */
+  synchronized void replaceDefinition(long version, MaintainedDefinition newDefinition) {
+    if (canServe(version) && !isBuilding()) {
+      replacement = newDefinition;
+      dropStates();
+    }
+  }
+
+  /** Running builds and advances still complete their futures, but store nothing. */
+  synchronized void dropStates() {
+    versions.clear();
+    memory.release();
+    reservedBytes = 0;
+    hasAdvanced = false;
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+
+  /** Drops the states, and refuses further claims. */
+  synchronized void close() {
+    isClosed = true;
+    dropStates();
+  }
+
+  synchronized void dropSupersededStates(long nowNanos) {
+    while (versions.size() > 1) {
+      Version second = requireNonNull(versions.higherEntry(versions.firstKey())).getValue();
+      long retentionNanos = isMaintained() ? SUPERSEDED_RETENTION.toNanos() : 0;
+      if (!second.isStored || nowNanos - second.storedNanos < retentionNanos) {
+        return;
+      }
+      versions.pollFirstEntry();
+    }
+  }
+
+  private @Nullable EntryState applyDeltas(EntryState state, Optional<List<Delta>> deltas) {
+    ViewState next = null;
+    try {
+      if (deltas.isPresent()) {
+        next =
+            state
+                .getViewState()
+                .advance(
+                    listBatches(deltas.get(), Delta::removed),
+                    listBatches(deltas.get(), Delta::added));
+      }
+    } catch (RuntimeException e) {
+      // An evaluation error may concern rows that the query excludes, so its own scan decides.
+      logger.debug("Cannot advance the entry {}", key, e);
+      statistics.recordFailure(services.clock().nanoTime());
+    }
+    (next == null ? services.metrics().failedAdvances : services.metrics().advances).increment();
+    return next == null ? null : new EntryState.Maintained(next);
+  }
+
+  private static List<Batch> listBatches(List<Delta> deltas, Function<Delta, Batch> selector) {
+    return deltas.stream().map(selector).filter(rows -> rows.getRowCount() > 0).toList();
+  }
+
+  /** Completes the future outside the lock, because its dependent actions run on this thread. */
+  private void completeVersion(long number, Version version, @Nullable EntryState state) {
+    synchronized (this) {
+      if (version.equals(versions.get(number))) {
+        storeVersion(number, version, state);
+      }
+    }
+    version.state.complete(Optional.ofNullable(state));
+  }
+
+  private void storeVersion(long number, Version version, @Nullable EntryState state) {
+    // The states of an entry share nearly all their memory.
+    long byteCount = state == null ? 0 : Math.max(1, state.getRetainedBytes());
+    if (state != null && memory.tryGrowTo(byteCount, 0)) {
+      memory.shrinkTo(byteCount);
+      reservedBytes = byteCount;
+      version.isStored = true;
+      version.storedNanos = services.clock().nanoTime();
+      dropSupersededStates(version.storedNanos);
+      return;
+    }
+    versions.headMap(number, true).clear();
+    if (versions.values().stream().noneMatch(later -> later.isStored)) {
+      dropStates();
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.yardmaster.resultcache.store;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookups of one stage of one query, and the builds that its misses cause. Confined to one
+ * thread, and never blocks.
+ *
+ * <p>A <i>candidate</i> is a list of definitions whose states together answer for a partition.
+ */
+public final class CacheReader implements AutoCloseable {
+  /**
+   * A query whose own scan costs less is faster without the build, which groups more columns and
+   * may be queued. Larger scans would overload the nodes if every miss ran one.
+   */
+  private static final long MIN_SCAN_COST_TO_AWAIT_BUILD = 500_000;
+
+  private final EntryServices services;
+  private final EntryStore store;
+  private final BuildPolicy policy;
+  private final BuildScheduler scheduler;
+  private final MetadataImage image;
+  private final ViewScanner queryScanner;
+  private final Set<HashCode> newFingerprints = new HashSet<>();
+  private final Map<EntryDefinition, List<CacheEntry.Claim>> unstartedClaims =
+      new LinkedHashMap<>();
+  private final List<CacheEntry.Claim> ownedClaims = new ArrayList<>();
+
+  CacheReader(
+      EntryServices services,
+      EntryStore store,
+      BuildPolicy policy,
+      BuildScheduler scheduler,
+      MetadataImage image,
+      ViewScanner queryScanner) {
+    this.services = services;
+    this.store = store;
+    this.policy = policy;
+    this.scheduler = scheduler;
+    this.image = image;
+    this.queryScanner = queryScanner;
+  }
+
+  /** Returns whether a query that misses {@code partitions} should wait for their builds. */
+  public static boolean shouldAwaitBuilds(List<PartitionTablets> partitions) {
+    return partitions.stream().mapToLong(PartitionTablets::estimateScanCost).sum()
+        >= MIN_SCAN_COST_TO_AWAIT_BUILD;
+  }
+
+  /** Returns the states of the first of {@code candidates} whose entries are all built. */
+  public @Nullable CacheRead findStates(
+      List<List<EntryDefinition>> candidates, PartitionTablets tablets) {
+    for (int index = 0; index < candidates.size(); index++) {
+      List<CacheEntry> entries = findEntries(candidates.get(index), tablets);
+      if (entries != null && !Iterables.any(entries, CacheEntry::isBuilding)) {
+        long nowNanos = services.clock().nanoTime();
+        entries.forEach(
+            entry -> entry.getStatistics().recordHit(tablets.estimateScanCost(), nowNanos));
+        return new CacheRead(index, getStates(entries, tablets), /* awaitsBuild= */ false);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Records a miss, and claims the entries of the candidate that is worth building, if any. {@link
+   * #startBuilds} must follow.
+   *
+   * @param awaitsBuild if false, it returns null, and claims nothing while builds are queued
+   * @return the states of that candidate, which may be those of another query's build
+   */
+  public @Nullable CacheRead handleMiss(
+      List<List<EntryDefinition>> candidates, PartitionTablets tablets, boolean awaitsBuild) {
+    OptionalInt index = policy.selectCandidate(candidates, tablets, newFingerprints);
+    if (index.isEmpty() || (!awaitsBuild && scheduler.hasBacklog())) {
+      return null;
+    }
+    List<EntryDefinition> candidate = candidates.get(index.getAsInt());
+    boolean hasClaim = false;
+    for (EntryDefinition definition : candidate) {
+      hasClaim |= tryClaim(definition, tablets);
+    }
+    List<CacheEntry> entries = awaitsBuild ? findEntries(candidate, tablets) : null;
+    if (entries == null) {
+      return null;
+    }
+    if (!hasClaim) {
+      services.metrics().sharedBuilds.increment();
+    }
+    return new CacheRead(index.getAsInt(), getStates(entries, tablets), /* awaitsBuild= */ true);
+  }
+
+  /** Starts the builds of the entries that were claimed since the last call. */
+  public void startBuilds() {
+    unstartedClaims.forEach(
+        (definition, claims) -> {
+          if (definition instanceof MaintainedDefinition) {
+            scheduler.startMaintainedBuilds(claims, image);
+          } else {
+            scheduler.startSingleVersionBuilds(claims, queryScanner);
+          }
+        });
+    unstartedClaims.clear();
+  }
+
+  /** Drops an entry whose state could not answer, so that its next miss builds {@code newView}. */
+  public void replaceView(ViewDefinition newView, PartitionTablets tablets) {
+    MaintainedDefinition definition = new MaintainedDefinition(newView);
+    CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+    if (entry != null) {
+      entry.replaceDefinition(tablets.getVersion(), definition);
+    }
+  }
+
+  /** Counts the partitions that the stage took from the cache, and those that caused a scan. */
+  public void recordRequests(int hitCount, int missCount) {
+    services.metrics().hits.increment(hitCount);
+    services.metrics().misses.increment(missCount);
+  }
+
+  /** Ends the unfinished builds of single versions. Those of maintained views continue. */
+  @Override
+  public void close() {
+    unstartedClaims.values().forEach(ownedClaims::addAll);
+    unstartedClaims.clear();
+    ownedClaims.forEach(CacheEntry.Claim::abandon);
+    ownedClaims.clear();
+  }
+
+  private boolean tryClaim(EntryDefinition definition, PartitionTablets tablets) {
+    boolean isOwned = !(definition instanceof MaintainedDefinition);
+    if (isOwned && ownedClaims.size() >= BuildScheduler.getMaxPartitionsPerScan(definition)) {
+      return false; // A wider stage fills the cache over several runs.
+    }
+    CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+    CacheEntry.Claim claim = entry == null ? null : entry.tryClaim(definition, tablets);
+    if (claim == null) {
+      return false;
+    }
+    unstartedClaims.computeIfAbsent(claim.definition, _ -> new ArrayList<>()).add(claim);
+    if (isOwned) {
+      ownedClaims.add(claim);
+    }
+    return true;
+  }
+
+  /** Returns null unless an entry can serve each view of {@code candidate}. */
+  private @Nullable List<CacheEntry> findEntries(
+      List<EntryDefinition> candidate, PartitionTablets tablets) {
+    List<CacheEntry> entries = new ArrayList<>(candidate.size());
+    for (EntryDefinition definition : candidate) {
+      CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+      if (entry == null || !entry.canServe(tablets.getVersion())) {
+        return null;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private static List<CompletableFuture<Optional<EntryState>>> getStates(
+      List<CacheEntry> entries, PartitionTablets tablets) {
+    return List.copyOf(
+        Lists.transform(
+            entries, entry -> entry.getState(tablets.getVersion(), tablets.estimateScanCost())));
+  }
+}

@@ -1,0 +1,128 @@
+package io.yardmaster.resultcache.store;
+
+import io.yardmaster.admission.Budget;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All entries, within one memory budget. Those with the least saved cost per byte are evicted
+ * first. Thread-safe.
+ */
+final class EntryStore {
+  /** Above this share of the budget, entries are evicted. The rest lets advances grow states. */
+  private static final double HIGH_WATERMARK = 0.94;
+
+  /** An eviction sorts all entries, so it frees more than it must. */
+  private static final double LOW_WATERMARK = 0.9;
+
+  private record RankedEntry(CacheEntry entry, double savedCostPerByte) {}
+
+  private final EntryServices services;
+  private final Budget memory;
+  private final Map<EntryKey, CacheEntry> entries = new ConcurrentHashMap<>();
+  private final Object evictionLock = new Object();
+
+  // Guarded by this.
+  private final DecayingSum evictedCostPerByte = new DecayingSum();
+
+  EntryStore(EntryServices services) {
+    this.services = services;
+    this.memory = services.memory();
+    services.metrics().registerGauge("bytes", memory::getUsedAmount);
+    services.metrics().registerGauge("entries", () -> listStoredEntries().size());
+  }
+
+  @Nullable CacheEntry findEntry(EntryKey key) {
+    return entries.get(key);
+  }
+
+  /** Returns the existing entry or an empty one, or null if the memory is full. */
+  @Nullable CacheEntry findOrCreateEntry(EntryKey key) {
+    return entries.computeIfAbsent(
+        key,
+        _ -> memory.tryReserve(CacheEntry.OVERHEAD_BYTES) ? new CacheEntry(key, services) : null);
+  }
+
+  List<CacheEntry> listStoredEntries() {
+    return entries.values().stream().filter(entry -> entry.getReservedBytes() > 0).toList();
+  }
+
+  /** Returns whether an entry of this size would outrank those that were evicted last. */
+  synchronized boolean wouldRetain(CacheEntry entry, long stateBytes, long nowNanos) {
+    return computeSavedCostPerByte(entry, stateBytes, nowNanos)
+        > evictedCostPerByte.getSum(nowNanos);
+  }
+
+  /** Evicts entries if {@code addedBytes} more would pass the high watermark. */
+  void evictEntriesFor(long addedBytes) {
+    if (exceedsShare(addedBytes, HIGH_WATERMARK)) {
+      synchronized (evictionLock) {
+        if (exceedsShare(addedBytes, HIGH_WATERMARK)) {
+          evictToLowWatermark(addedBytes);
+        }
+      }
+    }
+  }
+
+  /** Frees superseded states and idle entries. */
+  void removeExpiredStates() {
+    long nowNanos = services.clock().nanoTime();
+    for (CacheEntry entry : entries.values()) {
+      entry.dropSupersededStates(nowNanos);
+      if (entry.getStatistics().isIdle(nowNanos)) {
+        removeEntry(entry);
+      }
+    }
+    evictEntriesFor(0);
+  }
+
+  void removeAllEntries() {
+    entries.values().forEach(this::removeEntry);
+  }
+
+  private void evictToLowWatermark(long addedBytes) {
+    long nowNanos = services.clock().nanoTime();
+    Iterator<RankedEntry> ranking =
+        entries.values().stream()
+            .filter(entry -> !entry.isBuilding())
+            .map(
+                entry ->
+                    new RankedEntry(
+                        entry, computeSavedCostPerByte(entry, entry.getReservedBytes(), nowNanos)))
+            .sorted(Comparator.comparingDouble(RankedEntry::savedCostPerByte))
+            .iterator();
+    while (ranking.hasNext() && exceedsShare(addedBytes, LOW_WATERMARK)) {
+      RankedEntry victim = ranking.next();
+      if (victim.entry().getReservedBytes() > 0) {
+        services.metrics().evictions.increment();
+      }
+      if (victim.entry().getReservedBytes() > CacheEntry.OVERHEAD_BYTES) {
+        victim.entry().dropStates();
+      } else {
+        removeEntry(victim.entry());
+      }
+      synchronized (this) {
+        evictedCostPerByte.setSum(victim.savedCostPerByte(), nowNanos);
+      }
+    }
+  }
+
+  private void removeEntry(CacheEntry entry) {
+    if (entries.remove(entry.getKey(), entry)) {
+      entry.close();
+      memory.release(CacheEntry.OVERHEAD_BYTES);
+    }
+  }
+
+  private boolean exceedsShare(long addedBytes, double share) {
+    return memory.getUsedAmount() + addedBytes > memory.getLimit() * share;
+  }
+
+  private static double computeSavedCostPerByte(CacheEntry entry, long stateBytes, long nowNanos) {
+    return entry.getStatistics().getSavedCost(nowNanos) / (CacheEntry.OVERHEAD_BYTES + stateBytes);
+  }
+}

@@ -1,0 +1,48 @@
+package io.yardmaster.resultcache.store;
+
+import com.google.common.hash.HashCode;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.view.ViewBuilder;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import java.util.List;
+
+/** The definition of entries that hold the states of {@code view}. */
+public record MaintainedDefinition(ViewDefinition view) implements EntryDefinition {
+  @Override
+  public HashCode getFingerprint() {
+    return view.getFingerprint();
+  }
+
+  @Override
+  public List<PlanNode> getBuildPlan() {
+    return view.getBuildPlan();
+  }
+
+  @Override
+  public List<DataType> getBuildTypes() {
+    return view.getBuildTypes();
+  }
+
+  @Override
+  public EntryDefinition.Builder createBuilder() {
+    ViewBuilder builder = view.createBuilder();
+    return new EntryDefinition.Builder() {
+      @Override
+      public void addBatch(Batch rows) {
+        builder.addBatch(rows);
+      }
+
+      @Override
+      public long getRetainedBytes() {
+        return builder.getRetainedBytes();
+      }
+
+      @Override
+      public EntryState finish() {
+        return new EntryState.Maintained(builder.finish());
+      }
+    };
+  }
+}

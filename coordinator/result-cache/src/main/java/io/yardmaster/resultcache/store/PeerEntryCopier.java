@@ -1,0 +1,120 @@
+package io.yardmaster.resultcache.store;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.proto.EntryId;
+import io.yardmaster.resultcache.proto.FetchEntryReply;
+import io.yardmaster.resultcache.proto.FetchEntryRequest;
+import io.yardmaster.resultcache.proto.FindEntriesRequest;
+import io.yardmaster.resultcache.view.ViewDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** Asks the {@link EntryServer} of every live peer, and copies from the first that has an entry. */
+final class PeerEntryCopier implements EntryCopier {
+  /** A peer that is paused delays a build by this much, until the master notices. */
+  private static final Duration FIND_TIMEOUT = Duration.ofMillis(200);
+
+  /** It includes the peer's queue and scan. A peer that stops fails a probe much sooner. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClusterContext cluster;
+  private final DeltaSource deltas;
+  private final Executor executor;
+  private final String ownAddress;
+
+  PeerEntryCopier(ClusterContext cluster, DeltaSource deltas, Executor executor) {
+    this.cluster = cluster;
+    this.deltas = deltas;
+    this.executor = executor;
+    this.ownAddress = cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
+  }
+
+  @Override
+  public CompletableFuture<Map<CacheEntry.Claim, CompletableFuture<EntryState>>> startCopies(
+      List<CacheEntry.Claim> claims, MetadataImage image) {
+    if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
+      return completedFuture(Map.of());
+    }
+    FindEntriesRequest request =
+        FindEntriesRequest.newBuilder()
+            .setRelease(EntryServer.RELEASE)
+            .addAllEntries(Lists.transform(claims, PeerEntryCopier::createEntryId))
+            .build();
+    Map<CacheEntry.Claim, CompletableFuture<EntryState>> copies = new ConcurrentHashMap<>();
+    List<CompletableFuture<?>> searches = new ArrayList<>();
+    for (String address : listPeerAddresses()) {
+      searches.add(
+          cluster
+              .peerClient()
+              .call(address, EntryServer.FIND_ENTRIES, request, FIND_TIMEOUT)
+              .thenAccept(
+                  reply -> {
+                    for (int index : reply.getIndexesList()) {
+                      var _ =
+                          copies.computeIfAbsent(
+                              claims.get(index), claim -> fetchState(address, claim, image));
+                    }
+                  }));
+    }
+    return CompletableFuture.allOf(searches.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> copies);
+  }
+
+  private List<String> listPeerAddresses() {
+    return cluster.health().getLiveCoordinators().stream()
+        .map(CoordinatorStatus::getRpcAddress)
+        .filter(address -> !address.equals(ownAddress) && cluster.peerHealth().checkHealth(address))
+        .toList();
+  }
+
+  private CompletableFuture<EntryState> fetchState(
+      String address, CacheEntry.Claim claim, MetadataImage image) {
+    FetchEntryRequest request =
+        FetchEntryRequest.newBuilder()
+            .setEntry(createEntryId(claim))
+            .setJournalIndex(image.journalIndex())
+            .build();
+    return cluster
+        .peerHealth()
+        .callPeer(address, EntryServer.FETCH_ENTRY, request, FETCH_TIMEOUT)
+        .thenApplyAsync(reply -> decodeState(claim, reply), executor);
+  }
+
+  private EntryState decodeState(CacheEntry.Claim claim, FetchEntryReply reply) {
+    long txnId =
+        deltas.findTxnId(claim.tablets.partition().id(), claim.tablets.getVersion()).orElse(0);
+    checkState(
+        txnId == 0 || reply.getTxnId() == 0 || txnId == reply.getTxnId(),
+        "The peer's version has txnId=%s, expected %s",
+        reply.getTxnId(),
+        txnId);
+    checkState(
+        EntryServer.computeChecksum(reply.getState()) == reply.getStateCrc32C(),
+        "The peer's state does not match its checksum");
+    ViewDefinition view = ((MaintainedDefinition) claim.definition).view();
+    return new EntryState.Maintained(view.decodeState(reply.getState().asReadOnlyByteBuffer()));
+  }
+
+  private static EntryId createEntryId(CacheEntry.Claim claim) {
+    return EntryId.newBuilder()
+        .setFingerprint(ByteString.copyFrom(claim.definition.getFingerprint().asBytes()))
+        .setPartitionId(claim.tablets.partition().id())
+        .setVersion(claim.tablets.getVersion())
+        .build();
+  }
+}

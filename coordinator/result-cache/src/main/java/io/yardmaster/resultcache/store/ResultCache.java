@@ -1,0 +1,97 @@
+package io.yardmaster.resultcache.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.common.Setting;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.resultcache.delta.DeltaSource;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/**
+ * The states of views by partition, which advance to each query's version with the deltas of the
+ * commits between (S13). Thread-safe, and never blocks.
+ *
+ * <p>A query uses a {@link CacheReader}. On a miss, {@link BuildPolicy} selects a view, {@link
+ * BuildScheduler} copies or scans its state, and {@link EntryStore} keeps it while it is worth its
+ * memory. {@link CacheEntry} advances it, and {@link EntryVerifier} checks the result.
+ */
+public final class ResultCache {
+  public static final Setting<Integer> VERIFIED_ROWS_PER_SECOND =
+      Setting.ofInt(
+          "query_result_cache_verified_rows_per_second",
+          100_000,
+          0,
+          "How many rows a coordinator scans on average, to compare cached results with fresh ones. 0 turns that off.");
+
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
+
+  private final CacheEnvironment environment;
+  private final EntryServices services;
+  private final EntryStore store;
+  private final BuildPolicy policy;
+  private final BuildScheduler scheduler;
+
+  private ResultCache(CacheEnvironment environment, EntryCopier copier) {
+    Admission admission = environment.admission();
+    this.environment = environment;
+    services =
+        new EntryServices(
+            admission.getClock(),
+            admission.getMemory(MemoryShare.RESULT_CACHE),
+            environment.deltas(),
+            environment.advanceExecutor(),
+            new CacheMetrics(environment.meterRegistry()));
+    store = new EntryStore(services);
+    policy = new BuildPolicy(store, services.clock());
+    scheduler = new BuildScheduler(environment, services, store, policy, copier);
+  }
+
+  /** Starts a cache that has no peers. */
+  public static ResultCache start(CacheEnvironment environment) {
+    return new ResultCache(environment, (_, _) -> completedFuture(Map.of())).startTimers();
+  }
+
+  /** Starts a cache that exchanges entries with the other coordinators of {@code cluster}. */
+  public static ResultCache start(CacheEnvironment environment, ClusterContext cluster) {
+    DeltaSource deltas = environment.deltas();
+    Executor executor = environment.buildExecutor();
+    ResultCache cache =
+        new ResultCache(environment, new PeerEntryCopier(cluster, deltas, executor));
+    new EntryServer(cache.store, deltas, cluster.metadata(), executor)
+        .registerMethods(cluster.peerServer());
+    return cache.startTimers();
+  }
+
+  /**
+   * Opens a reader for the versions of {@code image}. The caller must close it.
+   *
+   * @param queryScanner builds single versions, under the query's deadline and memory limit
+   */
+  public CacheReader openReader(MetadataImage image, ViewScanner queryScanner) {
+    return new CacheReader(services, store, policy, scheduler, image, queryScanner);
+  }
+
+  @CanIgnoreReturnValue
+  private ResultCache startTimers() {
+    scheduleSweep();
+    new EntryVerifier(environment, services.metrics(), store, scheduler).start();
+    return this;
+  }
+
+  private void scheduleSweep() {
+    services
+        .clock()
+        .schedule(SWEEP_INTERVAL, () -> environment.buildExecutor().execute(this::sweepEntries));
+  }
+
+  private void sweepEntries() {
+    scheduleSweep();
+    store.removeExpiredStates();
+  }
+}

@@ -1,0 +1,28 @@
+package io.yardmaster.resultcache.store;
+
+import io.yardmaster.engine.vector.Batch;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the build plans of views on storage nodes. Thread-safe, and never blocks. */
+public interface ViewScanner {
+  /** A running scan. Only one fetch may be outstanding. */
+  interface Scan extends AutoCloseable {
+    /**
+     * Returns the next rows, or none after the last. It may complete on an I/O thread, and the
+     * iterator decodes the rows on the thread that reads it.
+     */
+    CompletableFuture<Optional<Iterator<PartitionRows>>> fetchRows();
+
+    /** Cancels the unfinished fragments. Any thread may call it, at any time. */
+    @Override
+    void close();
+  }
+
+  /** Rows that the build plan returned for one partition. */
+  record PartitionRows(long partitionId, Batch rows) {}
+
+  Scan startScan(EntryDefinition definition, List<PartitionTablets> partitions);
+}
