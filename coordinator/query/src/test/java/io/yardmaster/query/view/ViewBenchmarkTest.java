@@ -4,7 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.yardmaster.engine.function.BuiltInFunctions;
+import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.operator.Operator;
+import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -12,6 +17,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.DistinctCounter;
@@ -39,7 +45,7 @@ class ViewBenchmarkTest {
   private static final int TABLET_COUNT = 16;
   private static final int ROWS_PER_LOAD = 70;
   private static final int LOAD_COUNT = 3000;
-  private static final int REPETITION_COUNT = 2000;
+  private static final int MIN_MEASURED_MICROS = 200_000;
   private static final long MIDNIGHT_SECONDS =
       Instant.parse("2026-03-01T00:00:00Z").getEpochSecond();
   private static final Vector STATUSES =
@@ -90,8 +96,9 @@ class ViewBenchmarkTest {
             .toList();
     Batch noRows = generateRows(0, 1, 0);
 
-    double analysisMicros = measureMicros(20 * REPETITION_COUNT, _ -> deriveLookup(plan));
-    double baseMicros = measureAnswer(plan, lookup);
+    double analysisMicros = measureRepetitions(_ -> deriveLookup(plan));
+    double baseMicros = measureAnswer(lookup);
+    double weekMicros = measureWeek(plan, lookup, !Boolean.getBoolean("hashDistinctValues"));
     double loadMicros =
         measureMicros(
             LOAD_COUNT,
@@ -99,36 +106,68 @@ class ViewBenchmarkTest {
               views.applyChange(noRows, loads.get(load));
               return views;
             });
-    double advancedMicros = measureAnswer(plan, lookup);
+    double advancedMicros = measureAnswer(lookup);
 
     System.out.printf(
-        "%-16s groups=%d bytesPerGroup=%.1f analysisMicros=%.1f microsPerChangedRow=%.2f answerMicros=%.1f afterLoads=%.1f%n",
+        "%-16s groups=%d bytesPerGroup=%.1f analysisMicros=%.1f microsPerChangedRow=%.2f answerMicros=%.1f afterLoads=%.1f weekMicros=%.1f%n",
         name,
         groupCount,
         (double) byteCount / groupCount,
         analysisMicros,
         loadMicros / ROWS_PER_LOAD,
         baseMicros,
-        advancedMicros);
+        advancedMicros,
+        weekMicros);
     assertThat(views.getScanCount()).isEqualTo(lookup.getViews().size());
   }
 
-  private double measureAnswer(PhysicalPlan plan, ViewLookup lookup) {
+  private double measureAnswer(ViewLookup lookup) {
     List<ViewState> states = views.findStates(lookup);
-    if (plan instanceof PhysicalPlan.Operation(LogicalPlan.Aggregate merge, _)
+    return measureRepetitions(_ -> computeRows(lookup, states).getRetainedBytes());
+  }
+
+  /** Measures the answers of a week, together with the operator above their stage. */
+  private double measureWeek(PhysicalPlan plan, ViewLookup lookup, boolean usesDistinctCounter) {
+    if (!(plan.getInputs().getFirst() instanceof PhysicalPlan.Gather gather)) {
+      return measureWeek(plan.getInputs().getFirst(), lookup, usesDistinctCounter);
+    }
+    LogicalPlan consumer = ((PhysicalPlan.Operation) plan).operator();
+    List<List<ViewState>> week = Collections.nCopies(7, views.findStates(lookup));
+    if (usesDistinctCounter
+        && consumer instanceof LogicalPlan.Aggregate merge
         && merge.calls().getFirst().distinct()) {
-      return measureMicros(
-          REPETITION_COUNT / 10,
+      return measureRepetitions(
           _ ->
               requireNonNull(
-                  DistinctCounter.tryMerge(
-                      merge, Collections.nCopies(7, lookup), Collections.nCopies(7, states))));
+                  DistinctCounter.tryMerge(merge, Collections.nCopies(7, lookup), week)));
     }
-    return plan instanceof PhysicalPlan.Gather
-        ? measureMicros(
-            5 * REPETITION_COUNT,
-            _ -> ((Answer.Rows) lookup.computeAnswer(states)).rows().getRetainedBytes())
-        : measureAnswer(plan.getInputs().getFirst(), lookup);
+    LocalOperatorFactory operators = new LocalOperatorFactory(BuiltInFunctions.COMPILER, () -> {});
+    MemoryPool memory = new MemoryPool("limit", Long.MAX_VALUE);
+    return measureRepetitions(
+        _ -> {
+          Operator answers =
+              new ValuesOperator(
+                  gather.getTypes(),
+                  Iterators.transform(week.iterator(), states -> computeRows(lookup, states)));
+          return requireNonNull(
+              operators
+                  .createOperator(consumer, List.of(answers), memory.createReservation())
+                  .readBatch());
+        });
+  }
+
+  /** Doubles the repetitions until they take {@link #MIN_MEASURED_MICROS}. */
+  private static double measureRepetitions(IntFunction<Object> action) {
+    for (int callCount = 8; ; callCount *= 2) {
+      double micros = measureMicros(callCount, action);
+      if (micros * callCount >= MIN_MEASURED_MICROS) {
+        return micros;
+      }
+    }
+  }
+
+  private static Batch computeRows(ViewLookup lookup, List<ViewState> states) {
+    return ((Answer.Rows) lookup.computeAnswer(states)).rows();
   }
 
   private static ViewLookup deriveLookup(PhysicalPlan plan) {
