@@ -3,6 +3,7 @@ package io.yardmaster.adoption;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.AdoptionPlan;
+import io.yardmaster.adoption.check.ObservedCounter;
 import io.yardmaster.adoption.check.ObservedPartition;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
 import io.yardmaster.adoption.tier.ReachedNode;
@@ -41,9 +42,11 @@ final class VersionCompleter {
     this.tier = tier;
     nextFillerTxnId = plan.getFirstFillerTxnId();
     for (ObservedPartition observed : plan.target().partitions().values()) {
-      plan.target()
-          .getVersions(observed)
-          .forEach((version, source) -> planOrders(observed, version, source));
+      for (ObservedCounter counter : observed.listCounters()) {
+        plan.target()
+            .getVersions(counter)
+            .forEach((version, source) -> planOrders(counter, version, source));
+      }
     }
   }
 
@@ -53,10 +56,10 @@ final class VersionCompleter {
     tier.mapNodes("Completing transactions", publishOrders.entrySet(), this::sendNodeOrders);
   }
 
-  private void planOrders(ObservedPartition observed, long version, VersionSource source) {
+  private void planOrders(ObservedCounter counter, long version, VersionSource source) {
     long txnId = source.isFiller() ? nextFillerTxnId++ : source.txnId();
     Map<ReachedNode, List<StoredReplica>> replicasByNode =
-        observed
+        counter
             .streamUsableReplicas()
             .filter(replica -> source.isFiller() || replica.hasStaged(txnId))
             .collect(Collectors.groupingBy(StoredReplica::node));
@@ -69,7 +72,7 @@ final class VersionCompleter {
                 .setTxnId(txnId)
                 .addAllColumns(
                     Lists.transform(
-                        Tables.getKeyColumns(observed.table().definition()),
+                        Tables.getKeyColumns(counter.observed().table().definition()),
                         ColumnDefinition::getColumn));
             replicas.forEach(
                 replica ->
@@ -84,7 +87,7 @@ final class VersionCompleter {
               .addTransactionsBuilder()
               .setTxnId(txnId)
               .addPartitionsBuilder()
-              .setPartitionId(observed.partition().id())
+              .setPartitionId(counter.storagePartitionId())
               .setVersion(version);
         });
   }

@@ -168,11 +168,15 @@ final class CutOverFixture implements AutoCloseable {
 
   /** Sends a Stream Load to Yardmaster, and returns its reply. */
   JsonNode loadRows(String tableName, String label, List<LegacyRow> rows) {
+    return loadRows(tableName, Map.of("label", label), rows);
+  }
+
+  JsonNode loadRows(String tableName, Map<String, String> headers, List<LegacyRow> rows) {
     String body =
         rows.stream()
             .map(row -> row.shift() + "\t" + row.parcel() + "\t" + row.amount())
             .collect(Collectors.joining("\n"));
-    return getClient().sendStreamLoad("freight", tableName, Map.of("label", label), body);
+    return getClient().sendStreamLoad("freight", tableName, headers, body);
   }
 
   /** Queries Yardmaster; {@code source} is a table name with an optional WHERE clause. */

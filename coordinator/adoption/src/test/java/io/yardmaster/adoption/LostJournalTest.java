@@ -6,8 +6,6 @@ import static io.yardmaster.adoption.CutOverFixture.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.cli.cluster.Member;
@@ -25,8 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -91,7 +87,9 @@ class LostJournalTest {
     fixture.runCommand("adopt fence" + options).requireSuccess();
     ProgramResult refusal = fixture.runCommand("adopt run --recover" + options);
     assertRefused(refusal, "Found 1 UNKNOWN_PARTITION;");
-    addPartitionLine(refusal.output());
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    editor.addUnknownPartition(refusal.output(), "[('2'), ('3'))");
+    editor.writeFile(manifestFile);
 
     fixture.runCommand("adopt run --recover" + options).requireSuccess();
 
@@ -109,23 +107,6 @@ class LostJournalTest {
     fixture.getClient().executeSql("ALTER SYSTEM ADD BACKEND '%s'".formatted(node.address()));
     fixture.decommissionFirstNode();
     return node;
-  }
-
-  private void addPartitionLine(String findings) throws IOException {
-    Matcher ids = Pattern.compile("lacks partition_id=(\\d+) of table_id=(\\d+)").matcher(findings);
-    assertThat(ids.find()).isTrue();
-    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
-    ObjectNode line =
-        new ObjectMapper()
-            .createObjectNode()
-            .put("type", "partition")
-            .put("id", Long.parseLong(ids.group(1)))
-            .put("table_id", Long.parseLong(ids.group(2)))
-            .put("name", "late")
-            .put("values", "[('2'), ('3'))")
-            .put("visible_version", 1);
-    editor.lines().add(editor.lines().indexOf(editor.getLine("partition", 0)), line);
-    editor.writeFile(manifestFile);
   }
 
   /** Runs {@code onSurvivor} while only a follower is left, and then replaces all coordinators. */

@@ -4,7 +4,9 @@ import io.yardmaster.metadata.proto.PartitionWrite;
 import java.util.Arrays;
 import java.util.Collections;
 
-/** Decodes which tablets a {@link PartitionWrite} has a rowset in, and at which versions. */
+/**
+ * The tablets in which a {@link PartitionWrite} has a rowset, and the versions of those rowsets.
+ */
 public final class PartitionWrites {
   private PartitionWrites() {}
 
@@ -25,6 +27,17 @@ public final class PartitionWrites {
     return write.getTabletVersionsCount() == 0
         ? write.getVersion()
         : write.getTabletVersions(findIndex(write, bucket));
+  }
+
+  /** Returns {@code write} with the versions of the partition that has just committed it. */
+  public static PartitionWrite assignVersions(PartitionWrite write, Partition committed) {
+    PartitionWrite.Builder assigned = write.toBuilder().setVersion(committed.committedVersion());
+    if (committed.hasTabletCounters()) {
+      for (int bucket : committed.listWrittenBuckets(write)) {
+        assigned.addTabletVersions(committed.getCommittedTabletVersion(bucket));
+      }
+    }
+    return assigned.build();
   }
 
   private static int findIndex(PartitionWrite write, int bucket) {

@@ -114,7 +114,7 @@ public final class TabletLayout {
   /** Returns the bucket of {@code tabletId}, or -1. */
   public int findBucket(long tabletId) {
     // Tablet ids are consecutive unless the partition was adopted.
-    long offset = tabletId - tabletIds[0];
+    long offset = tabletIds.length == 0 ? -1 : tabletId - tabletIds[0];
     if (offset >= 0 && offset < tabletIds.length && tabletIds[(int) offset] == tabletId) {
       return (int) offset;
     }

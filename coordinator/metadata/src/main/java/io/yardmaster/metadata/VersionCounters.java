@@ -23,9 +23,14 @@ public final class VersionCounters {
     return new VersionCounters(new long[] {version});
   }
 
-  /** Returns a counter for each tablet. {@code versions} are in bucket order. */
-  public static VersionCounters createPerTablet(List<Long> versions) {
+  /** {@code versions} has one element for each tablet in bucket order, or one for all. */
+  public static VersionCounters copyOf(List<Long> versions) {
     return new VersionCounters(Longs.toArray(versions));
+  }
+
+  /** Returns the counters of an empty partition. */
+  public static VersionCounters createInitial(int counterCount) {
+    return copyOf(Collections.nCopies(counterCount, Partition.INITIAL_VERSION));
   }
 
   public boolean isShared() {

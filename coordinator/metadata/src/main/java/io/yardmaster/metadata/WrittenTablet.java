@@ -29,6 +29,10 @@ public record WrittenTablet(Partition partition, int bucket, long version) {
     return tablets;
   }
 
+  public long storagePartitionId() {
+    return partition.getStoragePartitionId(bucket);
+  }
+
   public TabletLayout layout() {
     return partition.layout();
   }

@@ -106,6 +106,12 @@ final class AdoptedImageBuilder {
     long firstTxnId = Math.addExact(maxTxnId, TXN_ID_MARGIN);
     return manifest.cluster().toBuilder()
         .setEpochOffset(probe.getHighestEpochNode().getEpoch())
+
+        // Recovery can add such a partition to a manifest from before the final cut-over.
+        .setCutOverFinal(
+            manifest.cluster().getCutOverFinal()
+                || target.partitions().values().stream()
+                    .anyMatch(observed -> observed.partition().hasTabletCounters()))
         .setFirstId(firstId)
         .setNextId(firstId)
         .setFirstTxnId(firstTxnId)
@@ -115,13 +121,17 @@ final class AdoptedImageBuilder {
 
   /** Recovery may number the versions after the manifest's differently from an unreached node. */
   private void recordUncheckedReplicas(Partition partition) {
-    long version =
-        Math.min(
-            partition.committedVersion(), manifest.getPartition(partition.id()).committedVersion());
-    for (int slot = 0; slot < partition.layout().getSlotCount(); slot++) {
-      long nodeId = partition.layout().getNodeId(slot);
-      if (!isReached(nodeId)) {
-        requireNonNull(nodes.get(nodeId)).putUncheckedVersions(partition.id(), version);
+    Partition listed = manifest.getPartition(partition.id());
+    for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+      long version =
+          Math.min(
+              partition.getCommittedTabletVersion(bucket),
+              listed.getCommittedTabletVersion(bucket));
+      for (Replica replica : partition.layout().getTablet(bucket).replicas()) {
+        if (!isReached(replica.nodeId())) {
+          requireNonNull(nodes.get(replica.nodeId()))
+              .putUncheckedVersions(partition.getStoragePartitionId(bucket), version);
+        }
       }
     }
   }
@@ -147,14 +157,15 @@ final class AdoptedImageBuilder {
             .mapToLong(replica -> replica.info().getRowCount())
             .sum();
     return new Partition(
-        partition.id(),
-        partition.tableId(),
-        partition.definition(),
-        layout,
-        isCreated,
-        partition.committedVersion(),
-        partition.visibleVersion(),
-        PartitionStatistics.ofRowCount(rowCount));
+            partition.id(),
+            partition.tableId(),
+            partition.definition(),
+            layout,
+            isCreated,
+            partition.committedVersion(),
+            partition.visibleVersion(),
+            PartitionStatistics.ofRowCount(rowCount))
+        .withCounters(partition.committedCounters(), partition.visibleCounters());
   }
 
   private Replica demoteIfUnreached(Replica replica) {

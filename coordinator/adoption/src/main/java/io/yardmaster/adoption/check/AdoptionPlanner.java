@@ -69,11 +69,9 @@ public final class AdoptionPlanner {
           probe.nodes().stream().map(ReachedNode::id).collect(Collectors.toSet());
       TargetState target = createTarget(manifest, replicas, reachedNodeIds);
       for (ObservedPartition observed : target.partitions().values()) {
-        new VersionCheck(observed, target.getVersions(observed), reachedNodeIds, findings)
-            .checkPartition();
+        new VersionCheck(observed, target, reachedNodeIds, findings).checkPartition();
       }
       Maps.filterKeys(replicas, id -> !manifest.partitions().containsKey(id))
-          .values()
           .forEach(this::reportUnknownPartition);
       Catalog catalog = checkSchemas(manifest.catalog(), target);
       if (findings.stream().noneMatch(finding -> finding.kind() == Kind.WRONG_SCHEMA)) {
@@ -122,7 +120,7 @@ public final class AdoptionPlanner {
     return recover ? new VersionRecovery(target, reachedNodeIds, findings).recoverState() : target;
   }
 
-  private void reportUnknownPartition(List<StoredReplica> replicas) {
+  private void reportUnknownPartition(long partitionId, List<StoredReplica> replicas) {
     ReplicaInfo newest =
         Collections.max(
             Lists.transform(replicas, StoredReplica::info),
@@ -134,7 +132,7 @@ public final class AdoptionPlanner {
     findings.add(
         kind.createFinding(
             "the manifest lacks partition_id=%d of table_id=%d, which has %d replicas up to version=%d",
-            newest.getPartitionId(), newest.getTableId(), replicas.size(), newest.getMaxVersion()));
+            partitionId, newest.getTableId(), replicas.size(), newest.getMaxVersion()));
   }
 
   private Catalog checkSchemas(Catalog listedCatalog, TargetState target) {

@@ -4,7 +4,8 @@ import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
-import io.yardmaster.protocol.RowsetInfo;
+import io.yardmaster.metadata.VersionCounters;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,7 +43,9 @@ public record ObservedPartition(
     for (StoredReplica replica : replicas) {
       int bucket = bucketsByTablet.getOrDefault(replica.info().getTabletId(), -1);
       int slot = bucket < 0 ? -1 : layout.findSlot(bucket, replica.node().id());
-      if (slot < 0 || layout.getReplicaId(slot) != replica.info().getReplicaId()) {
+      if (slot < 0
+          || layout.getReplicaId(slot) != replica.info().getReplicaId()
+          || partition.getStoragePartitionId(bucket) != replica.info().getPartitionId()) {
         unplacedReplicas.add(replica);
       } else if (layout.isWritable(slot) && !replica.info().getCorrupt()) {
         usableReplicas.get(bucket).add(replica);
@@ -62,17 +63,21 @@ public record ObservedPartition(
     return IntStream.range(0, usableReplicas.size());
   }
 
-  /** Returns the live rowsets that end above {@code version}, of the replicas that list theirs. */
-  Stream<RowsetInfo> streamRowsetsAbove(long version) {
-    return streamUsableReplicas()
-        .flatMap(replica -> replica.info().getRowsetsList().stream())
-        .filter(rowset -> rowset.getEndVersion() > version);
+  /** Returns them in bucket order. */
+  public List<ObservedCounter> listCounters() {
+    return (partition.hasTabletCounters() ? streamBuckets() : IntStream.of(0))
+        .mapToObj(this::getCounter)
+        .toList();
+  }
+
+  ObservedCounter getCounter(int bucket) {
+    return partition.hasTabletCounters()
+        ? new ObservedCounter(this, bucket, bucket + 1)
+        : new ObservedCounter(this, 0, usableReplicas.size());
   }
 
   Set<Long> getStagedTxnIds() {
-    return streamUsableReplicas()
-        .flatMap(replica -> replica.info().getStagedTxnIdsList().stream())
-        .collect(Collectors.toCollection(TreeSet::new));
+    return StoredReplica.collectStagedTxnIds(streamUsableReplicas());
   }
 
   /** Returns the bucket's usable replica with the highest {@code contiguous_version}. */
@@ -110,9 +115,14 @@ public record ObservedPartition(
         >= layout.getMajority(bucket);
   }
 
-  boolean isStagedInEveryBucket(long txnId) {
-    return usableReplicas.stream()
-        .allMatch(replicas -> replicas.stream().anyMatch(replica -> replica.hasStaged(txnId)));
+  boolean isStagedInEveryWrittenBucket(TransactionStatus transaction) {
+    return transaction.getPartitionsList().stream()
+        .filter(write -> write.getPartitionId() == partition.id())
+        .flatMapToInt(write -> IntStream.of(partition.listWrittenBuckets(write)))
+        .mapToObj(usableReplicas::get)
+        .allMatch(
+            replicas ->
+                replicas.stream().anyMatch(replica -> replica.hasStaged(transaction.getTxnId())));
   }
 
   Optional<StoredReplica> findReplica(int bucket, int slot) {
@@ -122,18 +132,19 @@ public record ObservedPartition(
         .findAny();
   }
 
-  /** Returns this partition with {@code version} both committed and visible. */
-  ObservedPartition withVersion(long version) {
+  /** Returns this partition with {@code version} and {@code counters} committed and visible. */
+  ObservedPartition withVersions(long version, VersionCounters counters) {
     Partition changed =
         new Partition(
-            partition.id(),
-            partition.tableId(),
-            partition.definition(),
-            partition.layout(),
-            partition.created(),
-            version,
-            version,
-            partition.statistics());
+                partition.id(),
+                partition.tableId(),
+                partition.definition(),
+                partition.layout(),
+                partition.created(),
+                version,
+                version,
+                partition.statistics())
+            .withCounters(counters, counters);
     return new ObservedPartition(
         table, changed, usableReplicas, unplacedReplicas, storedReplicaCount);
   }

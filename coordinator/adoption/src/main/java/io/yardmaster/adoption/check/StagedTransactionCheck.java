@@ -91,7 +91,7 @@ final class StagedTransactionCheck {
     unlistedTransactions.remove(txnId);
     for (ObservedPartition observed : partitions) {
       if (status.getState() == TransactionState.PRECOMMITTED
-          && !observed.isStagedInEveryBucket(txnId)) {
+          && !observed.isStagedInEveryWrittenBucket(status)) {
         findings.add(
             Kind.MISSING_VERSION.createFinding(
                 "the pre-committed txn_id=%d is not staged in every tablet of %s",

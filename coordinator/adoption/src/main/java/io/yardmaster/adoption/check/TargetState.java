@@ -3,8 +3,8 @@ package io.yardmaster.adoption.check;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.ExportedLabel;
-import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -18,8 +18,8 @@ import java.util.TreeMap;
  *
  * @param partitions by id
  * @param transactions those that the new journal has to finish
- * @param versions by partition id and version: the transactions above the manifest's visible
- *     versions
+ * @param versions by storage partition id and tablet version: the transactions above the manifest's
+ *     visible versions
  * @param lostTxnIds the manifest's pre-committed transactions whose outcome is unknown
  */
 public record TargetState(
@@ -43,10 +43,10 @@ public record TargetState(
     for (UnfinishedTransaction transaction : manifest.unfinishedTransactions().values()) {
       TransactionStatus status = transaction.getStatus();
       if (status.getState() == TransactionState.COMMITTED) {
-        for (PartitionWrite write : status.getPartitionsList()) {
+        for (WrittenTablet written : WrittenTablet.listTablets(manifest, status)) {
           versions
-              .computeIfAbsent(write.getPartitionId(), _ -> new TreeMap<>())
-              .put(write.getVersion(), new VersionSource(status.getTxnId()));
+              .computeIfAbsent(written.storagePartitionId(), _ -> new TreeMap<>())
+              .put(written.version(), new VersionSource(status.getTxnId()));
         }
       }
     }
@@ -54,8 +54,8 @@ public record TargetState(
         partitions, List.copyOf(manifest.unfinishedTransactions().values()), versions, Set.of());
   }
 
-  public Map<Long, VersionSource> getVersions(ObservedPartition observed) {
-    return versions.getOrDefault(observed.partition().id(), Map.of());
+  public Map<Long, VersionSource> getVersions(ObservedCounter counter) {
+    return versions.getOrDefault(counter.storagePartitionId(), Map.of());
   }
 
   public List<ExportedLabel> removeLostLabels(List<ExportedLabel> labels) {

@@ -7,14 +7,13 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.RowsetInfo;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Checks that the nodes hold exactly the versions of one partition that an adoption expects. */
 record VersionCheck(
     ObservedPartition observed,
-    Map<Long, VersionSource> versions,
+    TargetState target,
     Set<Long> reachedNodeIds,
     List<Finding> findings) {
 
@@ -24,7 +23,9 @@ record VersionCheck(
     }
     observed.streamBuckets().forEach(this::checkTablet);
     observed.streamBuckets().forEach(this::reportLaggingReplicas);
-    observed.streamUsableReplicas().forEach(this::checkPublishedVersions);
+    for (ObservedCounter counter : observed.listCounters()) {
+      counter.streamUsableReplicas().forEach(replica -> checkPublishedVersions(counter, replica));
+    }
     observed.unplacedReplicas().forEach(this::checkUnplacedReplica);
   }
 
@@ -44,7 +45,7 @@ record VersionCheck(
     }
     long contiguousVersion =
         Math.max(Partition.INITIAL_VERSION, observed.getContiguousVersion(bucket));
-    LongStream.rangeClosed(contiguousVersion + 1, partition.committedVersion())
+    LongStream.rangeClosed(contiguousVersion + 1, partition.getCommittedTabletVersion(bucket))
         .filter(version -> !isObtainable(bucket, version))
         .findFirst()
         .ifPresent(
@@ -57,7 +58,7 @@ record VersionCheck(
 
   private void reportLaggingReplicas(int bucket) {
     TabletLayout layout = observed.partition().layout();
-    long visibleVersion = observed.partition().visibleVersion();
+    long visibleVersion = observed.partition().getVisibleTabletVersion(bucket);
     for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
       long version =
           observed
@@ -78,7 +79,7 @@ record VersionCheck(
   }
 
   private boolean isObtainable(int bucket, long version) {
-    VersionSource source = versions.get(version);
+    VersionSource source = target.getVersions(observed.getCounter(bucket)).get(version);
     return observed.usableReplicas().get(bucket).stream()
         .anyMatch(
             replica ->
@@ -87,8 +88,8 @@ record VersionCheck(
                         && (source.isFiller() || replica.hasStaged(source.txnId()))));
   }
 
-  private void checkPublishedVersions(StoredReplica replica) {
-    long committedVersion = observed.partition().committedVersion();
+  private void checkPublishedVersions(ObservedCounter counter, StoredReplica replica) {
+    long committedVersion = counter.committedVersion();
     if (replica.info().getMaxVersion() > committedVersion) {
       findings.add(
           Kind.UNEXPLAINED_VERSION.createFinding(
@@ -96,7 +97,7 @@ record VersionCheck(
               replica, replica.info().getMaxVersion(), observed, committedVersion));
     }
     for (RowsetInfo rowset : replica.info().getRowsetsList()) {
-      VersionSource expected = versions.get(rowset.getEndVersion());
+      VersionSource expected = target.getVersions(counter).get(rowset.getEndVersion());
       if (expected != null && rowset.getTxnId() != 0 && rowset.getTxnId() != expected.txnId()) {
         findings.add(
             Kind.UNEXPLAINED_VERSION.createFinding(
@@ -108,14 +109,16 @@ record VersionCheck(
 
   private void checkUnplacedReplica(StoredReplica replica) {
     TabletLayout layout = observed.partition().layout();
-    if (layout.getBucketCount() == 0 || layout.findBucket(replica.info().getTabletId()) < 0) {
+    int bucket = layout.findBucket(replica.info().getTabletId());
+    if (bucket < 0
+        || observed.partition().getStoragePartitionId(bucket) != replica.info().getPartitionId()) {
       findings.add(
           Kind.UNKNOWN_TABLET.createFinding(
               "%s belongs to %s, which lacks that tablet", replica, observed));
     } else {
       findings.add(
           Kind.UNLISTED_REPLICA.createFinding("%s will be neither used nor dropped", replica));
-      checkPublishedVersions(replica);
+      checkPublishedVersions(observed.getCounter(bucket), replica);
     }
   }
 }

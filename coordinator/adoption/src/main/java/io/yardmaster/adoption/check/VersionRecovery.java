@@ -9,6 +9,7 @@ import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Derives from the nodes what has happened since an outdated manifest was written.
@@ -28,12 +28,14 @@ import java.util.stream.Stream;
  * <p>Only committed transactions are published (S2). So a transaction that any replica has
  * published is committed, and has to be completed on all its tablets, or queries would see a part
  * of it. One that no replica has published was never visible, and is left out as a whole.
+ *
+ * <p>Each version counter is recovered by itself, and only the txn_ids connect them.
  */
 final class VersionRecovery {
   private final TargetState listed;
   private final Set<Long> reachedNodeIds;
   private final List<Finding> findings;
-  private final Map<Long, Map<Long, VersionSource>> versionsByPartition = new TreeMap<>();
+  private final Map<Long, Map<Long, VersionSource>> versionsByCounter = new TreeMap<>();
   private final Set<Long> committedTxnIds = new HashSet<>();
 
   VersionRecovery(TargetState listed, Set<Long> reachedNodeIds, List<Finding> findings) {
@@ -43,7 +45,10 @@ final class VersionRecovery {
   }
 
   TargetState recoverState() {
-    listed.partitions().values().forEach(this::collectKnownVersions);
+    listed
+        .partitions()
+        .values()
+        .forEach(observed -> observed.listCounters().forEach(this::collectKnownVersions));
     Map<Long, ObservedPartition> partitions =
         new TreeMap<>(Maps.transformValues(listed.partitions(), this::recoverPartition));
     List<UnfinishedTransaction> precommitted = new ArrayList<>();
@@ -58,10 +63,7 @@ final class VersionRecovery {
         precommitted.add(transaction);
         reportPossibleCommit(transaction);
       } else if (listed.listPartitions(transaction).stream()
-          .allMatch(
-              observed ->
-                  observed.isStagedInEveryBucket(status.getTxnId())
-                      && isUnpublished(observed, status.getTxnId()))) {
+          .allMatch(observed -> isStillPrecommitted(observed, status))) {
         precommitted.add(transaction);
       } else {
         lostTxnIds.add(status.getTxnId());
@@ -71,13 +73,14 @@ final class VersionRecovery {
                 status.getTxnId(), status.getFirstLabel()));
       }
     }
-    return new TargetState(partitions, precommitted, versionsByPartition, lostTxnIds);
+    return new TargetState(partitions, precommitted, versionsByCounter, lostTxnIds);
   }
 
   /** A journaled pre-commit is written under another txn_id, so any later version may hold it. */
   private void reportPossibleCommit(UnfinishedTransaction precommit) {
     if (listed.listPartitions(precommit).stream()
-        .flatMap(VersionRecovery::streamNewRowsets)
+        .flatMap(observed -> observed.listCounters().stream())
+        .flatMap(ObservedCounter::streamNewRowsets)
         .findAny()
         .isPresent()) {
       findings.add(
@@ -87,60 +90,85 @@ final class VersionRecovery {
     }
   }
 
+  private boolean isStillPrecommitted(ObservedPartition observed, TransactionStatus status) {
+    return observed.isStagedInEveryWrittenBucket(status)
+        && observed.listCounters().stream()
+            .filter(counter -> counter.getStagedTxnIds().contains(status.getTxnId()))
+            .allMatch(counter -> isUnpublished(counter, status.getTxnId()));
+  }
+
   /** If two replicas disagree about a version, {@link VersionCheck} reports it. */
-  private void collectKnownVersions(ObservedPartition observed) {
-    Map<Long, VersionSource> versions = new TreeMap<>(listed.getVersions(observed));
-    streamNewRowsets(observed)
+  private void collectKnownVersions(ObservedCounter counter) {
+    Map<Long, VersionSource> versions = new TreeMap<>(listed.getVersions(counter));
+    counter
+        .streamNewRowsets()
         .filter(rowset -> rowset.getTxnId() != 0)
         .forEach(
             rowset ->
                 versions.putIfAbsent(rowset.getEndVersion(), new VersionSource(rowset.getTxnId())));
     versions.values().forEach(source -> committedTxnIds.add(source.txnId()));
-    versionsByPartition.put(observed.partition().id(), versions);
+    versionsByCounter.put(counter.storagePartitionId(), versions);
   }
 
   private ObservedPartition recoverPartition(ObservedPartition observed) {
-    Map<Long, VersionSource> versions =
-        requireNonNull(versionsByPartition.get(observed.partition().id()));
+
     if (isDropped(observed)) {
       findings.add(
           Kind.DROPPED_PARTITION.createFinding(
               "no node holds a replica of %s, which would become empty", observed));
-      return observed.withVersion(Partition.INITIAL_VERSION);
+      return observed.withVersions(
+          Partition.INITIAL_VERSION, VersionCounters.createInitial(observed.listCounters().size()));
     }
+    // The nodes do not know the logical version. It has advanced at least as far as any counter.
+    Partition partition = observed.partition();
+    long logicalVersion = partition.committedVersion();
+    List<Long> lastVersions = new ArrayList<>();
+    for (ObservedCounter counter : observed.listCounters()) {
+      lastVersions.add(recoverCounter(counter));
+      long addedCount = lastVersions.getLast() - counter.visibleVersion();
+      logicalVersion = Math.max(logicalVersion, partition.visibleVersion() + addedCount);
+    }
+    return observed.withVersions(logicalVersion, VersionCounters.copyOf(lastVersions));
+  }
+
+  /** Assigns a transaction to each version that is not merged, and returns the last version. */
+  private long recoverCounter(ObservedCounter counter) {
+    Map<Long, VersionSource> versions =
+        requireNonNull(versionsByCounter.get(counter.storagePartitionId()));
     long lastVersion =
-        streamNewRowsets(observed)
+        counter
+            .streamNewRowsets()
             .mapToLong(RowsetInfo::getEndVersion)
-            .reduce(observed.partition().committedVersion(), Math::max);
+            .reduce(counter.committedVersion(), Math::max);
     // Versions are published in any order (P2), and nothing tells which transaction a gap was for.
-    for (long version = getLastMergedVersion(observed) + 1; version < lastVersion; version++) {
+    for (long version = getLastMergedVersion(counter) + 1; version < lastVersion; version++) {
       versions.putIfAbsent(version, VersionSource.FILLER);
     }
     Set<VersionSource> knownSources = Set.copyOf(versions.values());
-    for (long txnId : observed.getStagedTxnIds()) {
+    for (long txnId : counter.getStagedTxnIds()) {
       VersionSource source = new VersionSource(txnId);
       if (committedTxnIds.contains(txnId)
           && !knownSources.contains(source)
-          && isUnpublished(observed, txnId)) {
+          && isUnpublished(counter, txnId)) {
         versions.put(++lastVersion, source);
       }
     }
-    return observed.withVersion(lastVersion);
+    return lastVersion;
   }
 
   /**
-   * Decides whether a staged transaction that no rowset of the partition names is unpublished
-   * there, or has lost its name in a merge and is left over on a replica that missed its publish. A
-   * merged transaction was visible, so that a majority has published it and only a minority has it
-   * staged.
+   * Decides whether a staged transaction that no rowset of the counter names is unpublished there,
+   * or has lost its name in a merge and is left over on a replica that missed its publish. A merged
+   * transaction was visible, so that a majority has published it and only a minority has it staged.
    */
-  private boolean isUnpublished(ObservedPartition observed, long txnId) {
+  private boolean isUnpublished(ObservedCounter counter, long txnId) {
+    ObservedPartition observed = counter.observed();
     Predicate<StoredReplica> hasStaged = replica -> replica.hasStaged(txnId);
-    if (getLastMergedVersion(observed) == observed.partition().visibleVersion()
+    if (getLastMergedVersion(counter) == counter.visibleVersion()
         || observed.streamBuckets().anyMatch(bucket -> observed.hasMajority(bucket, hasStaged))) {
       return true;
     }
-    if (observed.streamBuckets().allMatch(bucket -> observed.mayHaveMajority(bucket, hasStaged))) {
+    if (counter.streamBuckets().allMatch(bucket -> observed.mayHaveMajority(bucket, hasStaged))) {
       findings.add(
           Kind.AMBIGUOUS_TRANSACTION.createFinding(
               "only the unreached replicas can tell whether %s contains txn_id=%d",
@@ -161,14 +189,11 @@ final class VersionRecovery {
   }
 
   /** Returns the manifest's visible version if no later one is merged. */
-  private static long getLastMergedVersion(ObservedPartition observed) {
-    return streamNewRowsets(observed)
+  private static long getLastMergedVersion(ObservedCounter counter) {
+    return counter
+        .streamNewRowsets()
         .filter(rowset -> rowset.getTxnId() == 0)
         .mapToLong(RowsetInfo::getEndVersion)
-        .reduce(observed.partition().visibleVersion(), Math::max);
-  }
-
-  private static Stream<RowsetInfo> streamNewRowsets(ObservedPartition observed) {
-    return observed.streamRowsetsAbove(observed.partition().visibleVersion());
+        .reduce(counter.visibleVersion(), Math::max);
   }
 }

@@ -4,6 +4,7 @@ import static io.yardmaster.adoption.manifest.ManifestFormat.checkId;
 import static io.yardmaster.adoption.manifest.ManifestFormat.getReferenced;
 import static io.yardmaster.statement.support.Errors.checkValid;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.adoption.manifest.ManifestLine.DatabaseLine;
 import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
@@ -23,6 +24,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -31,6 +33,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -72,15 +75,20 @@ final class ManifestDecoder {
 
   ManifestDecoder(HeaderLine header) {
     checkValid(
-        header.formatVersion() == ManifestLine.FORMAT_VERSION,
-        "Cannot read format_version=%d: this release reads version %d",
+        header.formatVersion() >= ManifestLine.REVERSIBLE_FORMAT_VERSION
+            && header.formatVersion() <= ManifestLine.FINAL_FORMAT_VERSION,
+        "Cannot read format_version=%d: this release reads versions %d to %d",
         header.formatVersion(),
-        ManifestLine.FORMAT_VERSION);
+        ManifestLine.REVERSIBLE_FORMAT_VERSION,
+        ManifestLine.FINAL_FORMAT_VERSION);
+    boolean isFinal = header.formatVersion() == ManifestLine.FINAL_FORMAT_VERSION;
     nextId = checkId("next_id", header.nextId());
     cluster =
         ClusterState.newBuilder()
             .setClusterId(checkId("cluster_id", header.clusterId()))
             .setNextTxnId(checkId("next_txn_id", header.nextTxnId()))
+            .setCutOverFinal(isFinal)
+            .setFeatureLevel(isFinal ? Feature.FINAL_CUT_OVER.getLevel() : 0)
             .build();
   }
 
@@ -190,17 +198,19 @@ final class ManifestDecoder {
             table.definition().getReplicationFactor(),
             line.tablets().stream().map(this::decodeTablet).toList());
     long version = checkId("visible_version", line.visibleVersion());
+    VersionCounters counters = decodeCounters(line);
     partitions.put(
         line.id(),
         new Partition(
-            line.id(),
-            table.id(),
-            definition,
-            layout,
-            true,
-            version,
-            version,
-            PartitionStatistics.EMPTY));
+                line.id(),
+                table.id(),
+                definition,
+                layout,
+                true,
+                version,
+                version,
+                PartitionStatistics.EMPTY)
+            .withCounters(counters, counters));
     if (line.dropTimeMillis() == 0) {
       PartitionIndex index = table.partitions();
       Optional<String> conflictingName =
@@ -214,6 +224,36 @@ final class ManifestDecoder {
           catalog.withTable(
               table.withPartitions(index.plus(new PartitionIndex.Entry(line.id(), definition))));
     }
+  }
+
+  private VersionCounters decodeCounters(PartitionLine line) {
+    List<TabletEntry> tablets = line.tablets();
+    if (tablets.stream().allMatch(tablet -> tablet.visibleVersion() == 0)) {
+      return VersionCounters.createShared(line.visibleVersion());
+    }
+    checkValid(
+        cluster.getCutOverFinal() && tablets.size() > 1,
+        "A tablet's visible_version needs format_version=%d, and a partition of several tablets",
+        ManifestLine.FINAL_FORMAT_VERSION);
+    long expectedId = line.id();
+    for (TabletEntry tablet : tablets) {
+      expectedId++;
+      checkValid(
+          tablet.id() == expectedId,
+          "Invalid tablet id=%d with its own visible_version: expected id=%d",
+          tablet.id(),
+          expectedId);
+      checkValid(
+          tablet.visibleVersion() >= Partition.INITIAL_VERSION
+              && tablet.visibleVersion() <= line.visibleVersion(),
+          "Invalid visible_version=%d of tablet id=%d: expected 1 to %d",
+          tablet.visibleVersion(),
+          tablet.id(),
+          line.visibleVersion());
+      // The nodes use it as a partition_id.
+      claimId(objectIds, "database, table or partition", tablet.id());
+    }
+    return VersionCounters.copyOf(Lists.transform(tablets, TabletEntry::visibleVersion));
   }
 
   private void addTransaction(TransactionLine line) {

@@ -13,11 +13,13 @@ import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.adoption.manifest.ManifestLine.ViewLine;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.RecycledObject;
@@ -30,6 +32,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The inverse of {@link ManifestDecoder}. */
@@ -39,7 +42,7 @@ record ManifestEncoder(MetadataImage image) {
     return Streams.concat(
         Stream.of(
             new HeaderLine(
-                ManifestLine.FORMAT_VERSION,
+                getFormatVersion(),
                 cluster.getClusterId(),
                 cluster.getNextId(),
                 cluster.getNextTxnId())),
@@ -61,6 +64,12 @@ record ManifestEncoder(MetadataImage image) {
                 transaction ->
                     image.catalog().tables().containsKey(transaction.getStatus().getTableId()))
             .map(this::encodeTransaction));
+  }
+
+  private int getFormatVersion() {
+    return image.supports(Feature.FINAL_CUT_OVER) && image.isCutOverFinal()
+        ? ManifestLine.FINAL_FORMAT_VERSION
+        : ManifestLine.REVERSIBLE_FORMAT_VERSION;
   }
 
   private Stream<ManifestLine> encodeDatabase(Database database) {
@@ -104,12 +113,17 @@ record ManifestEncoder(MetadataImage image) {
         TablePrinter.formatPartitionValues(partition.definition(), columns),
         partition.visibleVersion(),
         getDropTimeMillis(partition.id()),
-        partition.layout().getTablets().stream()
-            .map(
-                tablet ->
-                    new TabletEntry(
-                        tablet.id(), Lists.transform(tablet.replicas(), this::encodeReplica)))
+        IntStream.range(0, partition.layout().getBucketCount())
+            .mapToObj(bucket -> encodeTablet(partition, bucket))
             .toList());
+  }
+
+  private TabletEntry encodeTablet(Partition partition, int bucket) {
+    Tablet tablet = partition.layout().getTablet(bucket);
+    return new TabletEntry(
+        tablet.id(),
+        partition.hasTabletCounters() ? partition.getVisibleTabletVersion(bucket) : 0,
+        Lists.transform(tablet.replicas(), this::encodeReplica));
   }
 
   /** The next adoption could not check an unchecked node: it would lack this one's versions. */
@@ -129,7 +143,10 @@ record ManifestEncoder(MetadataImage image) {
         transaction.getPrecommitTimeoutMillis(),
         status.getPartitionsList().stream()
             .filter(write -> image.partitions().containsKey(write.getPartitionId()))
-            .map(write -> new VersionEntry(write.getPartitionId(), write.getVersion()))
+            .map(
+                write ->
+                    new VersionEntry(
+                        write.getPartitionId(), write.getVersion(), write.getBucketsList()))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
         transaction.getPrecommitTxnIdsList());

@@ -24,7 +24,11 @@ import java.util.Map;
   @JsonSubTypes.Type(name = "end", value = ManifestLine.EndLine.class)
 })
 sealed interface ManifestLine {
-  int FORMAT_VERSION = 1;
+  /** The version that a previous coordinator writes and can take back. */
+  int REVERSIBLE_FORMAT_VERSION = 1;
+
+  /** Adds what a cluster stores only after its cut-over is final. */
+  int FINAL_FORMAT_VERSION = 2;
 
   record HeaderLine(int formatVersion, long clusterId, long nextId, long nextTxnId)
       implements ManifestLine {}
@@ -75,7 +79,7 @@ sealed interface ManifestLine {
       List<TabletEntry> tablets)
       implements ManifestLine {}
 
-  record TabletEntry(long id, List<ReplicaEntry> replicas) {}
+  record TabletEntry(long id, long visibleVersion, List<ReplicaEntry> replicas) {}
 
   record ReplicaEntry(long id, long nodeId, String state) {}
 
@@ -89,7 +93,7 @@ sealed interface ManifestLine {
       List<Long> precommitTxnIds)
       implements ManifestLine {}
 
-  record VersionEntry(long id, long version) {}
+  record VersionEntry(long id, long version, List<Integer> buckets) {}
 
   record LabelLine(long databaseId, long tableId, long txnId, String label)
       implements ManifestLine {}

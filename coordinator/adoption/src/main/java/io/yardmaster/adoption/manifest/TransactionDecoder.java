@@ -11,6 +11,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.adoption.manifest.ManifestLine.TransactionLine;
 import io.yardmaster.adoption.manifest.ManifestLine.VersionEntry;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.JournaledRows;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -32,9 +33,11 @@ import org.pcollections.TreePMap;
 
 /** Decodes the unfinished transactions of a manifest. */
 final class TransactionDecoder {
+  private record VersionKey(long partitionId, long version) {}
+
   private final Map<Long, Partition> partitions;
   private final Map<Long, UnfinishedTransaction> transactions = new HashMap<>();
-  private final Map<VersionEntry, TransactionLine> committedByVersion = new LinkedHashMap<>();
+  private final Map<VersionKey, TransactionLine> committedByVersion = new LinkedHashMap<>();
 
   /** {@code partitions} is the caller's map by id, which {@link #commitTransactions} updates. */
   TransactionDecoder(Map<Long, Partition> partitions) {
@@ -67,11 +70,22 @@ final class TransactionDecoder {
           "txn_id=%d must have either versions or precommit_timeout_millis",
           line.txnId());
       checkValid(
-          !isCommitted || committedByVersion.put(entry, line) == null,
+          !isCommitted
+              || committedByVersion.put(new VersionKey(entry.id(), entry.version()), line) == null,
           "Two transactions have version=%d of partition id=%d",
           entry.version(),
           entry.id());
-      status.addPartitionsBuilder().setPartitionId(entry.id()).setVersion(entry.version());
+      PartitionWrite write =
+          PartitionWrite.newBuilder()
+              .setPartitionId(entry.id())
+              .addAllBuckets(entry.buckets())
+              .build();
+      checkValid(
+          getPartition(entry).acceptsBuckets(write),
+          "Invalid buckets=%s: expected ascending buckets of partition id=%d, whose tablets have their own visible_version",
+          entry.buckets(),
+          entry.id());
+      status.addPartitions(write);
     }
     ByteString rows = ByteString.copyFrom(Base64.getDecoder().decode(line.rows()));
     if (!rows.isEmpty()) {
@@ -121,14 +135,15 @@ final class TransactionDecoder {
   PSortedMap<Long, UnfinishedTransaction> commitTransactions() {
     Queue<TransactionLine> candidates = new ArrayDeque<>(committedByVersion.values());
     while (!candidates.isEmpty()) {
-      List<VersionEntry> versions = candidates.remove().partitions();
+      TransactionLine line = candidates.remove();
+      List<VersionEntry> versions = line.partitions();
       if (versions.stream()
           .allMatch(entry -> getPartition(entry).committedVersion() + 1 == entry.version())) {
+        assignVersions(line.txnId());
         for (VersionEntry entry : versions) {
-          partitions.put(entry.id(), getPartition(entry).withNextVersionCommitted());
-          committedByVersion.remove(entry);
+          committedByVersion.remove(new VersionKey(entry.id(), entry.version()));
           Optional.ofNullable(
-                  committedByVersion.get(new VersionEntry(entry.id(), entry.version() + 1)))
+                  committedByVersion.get(new VersionKey(entry.id(), entry.version() + 1)))
               .ifPresent(candidates::add);
         }
       }
@@ -142,6 +157,21 @@ final class TransactionDecoder {
             .limit(10)
             .toList());
     return TreePMap.from(transactions);
+  }
+
+  private void assignVersions(long txnId) {
+    UnfinishedTransaction.Builder transaction = requireNonNull(transactions.get(txnId)).toBuilder();
+    List<PartitionWrite> writes = transaction.getStatus().getPartitionsList();
+    transaction.getStatusBuilder().clearPartitions();
+    for (PartitionWrite write : writes) {
+      Partition committed =
+          requireNonNull(partitions.get(write.getPartitionId())).withNextVersionCommitted(write);
+      partitions.put(committed.id(), committed);
+      transaction
+          .getStatusBuilder()
+          .addPartitions(PartitionWrites.assignVersions(write, committed));
+    }
+    transactions.put(txnId, transaction.build());
   }
 
   private Partition getPartition(VersionEntry entry) {

@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,11 +30,32 @@ public record ReplicaLister(StorageTier tier, MetadataImage manifest) {
   private static final int MAX_REPLICAS_PER_CALL = 128;
   private static final int MAX_ROWSETS_PER_CALL = 50_000;
 
-  /** Returns the replicas by partition id. */
+  /** Returns the replicas by the id of their partition in the catalog. */
   public Map<Long, List<StoredReplica>> listReplicas(List<ReachedNode> nodes) {
-    return tier.mapNodes("Listing the replicas", nodes, this::listNodeReplicas).stream()
-        .flatMap(Collection::stream)
-        .collect(Collectors.groupingBy(replica -> replica.info().getPartitionId()));
+    SortedMap<Long, List<StoredReplica>> replicasByStorageId =
+        tier.mapNodes("Listing the replicas", nodes, this::listNodeReplicas).stream()
+            .flatMap(Collection::stream)
+            .collect(
+                Collectors.groupingBy(
+                    replica -> replica.info().getPartitionId(), TreeMap::new, Collectors.toList()));
+    Map<Long, List<StoredReplica>> replicasByPartition = new TreeMap<>();
+    long precedingUnusedId = 0;
+    for (Map.Entry<Long, List<StoredReplica>> entry : replicasByStorageId.entrySet()) {
+      long storageId = entry.getKey();
+      if (!replicasByStorageId.containsKey(storageId - 1)) {
+        precedingUnusedId = storageId - 1;
+      }
+      // A tablet with its own counter is stored under its own id, and the ids of such tablets
+      // follow their partition's.
+      boolean hasOwnCounter =
+          entry.getValue().stream().allMatch(replica -> replica.info().getTabletId() == storageId);
+      long derivedId = hasOwnCounter ? precedingUnusedId : storageId;
+      Partition listed = manifest.findPartitionByStorageId(storageId);
+      replicasByPartition
+          .computeIfAbsent(listed == null ? derivedId : listed.id(), _ -> new ArrayList<>())
+          .addAll(entry.getValue());
+    }
+    return replicasByPartition;
   }
 
   private Collection<StoredReplica> listNodeReplicas(ReachedNode node) {
@@ -76,8 +99,13 @@ public record ReplicaLister(StorageTier tier, MetadataImage manifest) {
   }
 
   private boolean isAhead(ReplicaInfo replica) {
-    Partition partition = manifest.partitions().get(replica.getPartitionId());
-    return partition != null && replica.getMaxVersion() > partition.visibleVersion();
+    Partition partition = manifest.findPartitionByStorageId(replica.getPartitionId());
+    int bucket = partition == null ? -1 : partition.layout().findBucket(replica.getTabletId());
+    long listedVersion =
+        partition == null || bucket < 0
+            ? Partition.INITIAL_VERSION
+            : partition.getVisibleTabletVersion(bucket);
+    return replica.getMaxVersion() > listedVersion;
   }
 
   private List<ReplicaInfo> fetchReplicas(ReachedNode node, GetReplicasRequest.Builder request) {

@@ -1,9 +1,20 @@
 package io.yardmaster.adoption.tier;
 
 import io.yardmaster.protocol.ReplicaInfo;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A replica as its node describes it. */
 public record StoredReplica(ReachedNode node, ReplicaInfo info) {
+  /** Returns them in ascending order. */
+  public static Set<Long> collectStagedTxnIds(Stream<StoredReplica> replicas) {
+    return replicas
+        .flatMap(replica -> replica.info.getStagedTxnIdsList().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   public boolean hasStaged(long txnId) {
     return info.getStagedTxnIdsList().contains(txnId);
   }

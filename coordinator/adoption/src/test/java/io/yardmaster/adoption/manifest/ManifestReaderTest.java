@@ -17,25 +17,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads the example of docs/manifest.md, and variations of it. */
 class ManifestReaderTest {
   @TempDir Path directory;
 
   private final List<ExportedLabel> labels = new ArrayList<>();
+  private String page;
   private String example;
 
   @BeforeEach
   void readExample() throws IOException {
-    String page =
-        Files.readString(Path.of(System.getProperty("yardmaster.root"), "docs", "manifest.md"));
-    int startIndex = page.indexOf("{\"type\":\"header\"");
-    example = page.substring(startIndex, page.indexOf("```", startIndex));
+    page = Files.readString(Path.of(System.getProperty("yardmaster.root"), "docs", "manifest.md"));
+    example = extractCodeBlock(page.indexOf("{\"type\":\"header\""));
   }
 
-  @Test
-  void writerAndReaderAreInverses() throws IOException {
-    MetadataImage image = readManifest(example);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerAndReaderAreInverses(boolean hasTabletCounters) throws IOException {
+    MetadataImage image = readManifest(hasTabletCounters ? createTabletCounterExample() : example);
     List<ExportedLabel> expectedLabels = List.copyOf(labels);
     Path file = directory.resolve("export.jsonl");
 
@@ -71,7 +72,7 @@ class ManifestReaderTest {
       quoteCharacter = '~',
       textBlock =
           """
-          "format_version":1   | "format_version":2     | line 1: Cannot read format_version=2
+          "format_version":1   | "format_version":3     | line 1: Cannot read format_version=3
           "cluster_id":4711,   | ~~                     | line 1: Invalid cluster_id=0
           "rack"               | "shelf"                | line 2: Unrecognized field "shelf"
           "type":"role"        | "type":"group"         | type id 'group'
@@ -100,6 +101,55 @@ class ManifestReaderTest {
     assertThatThrownBy(() -> readManifest(example.replace(target, replacement)))
         .isInstanceOf(YardmasterException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void derivesTheTabletVersionsOfCommittedTransactions() throws IOException {
+    MetadataImage image = readManifest(createTabletCounterExample());
+
+    assertThat(image.getPartition(200).visibleCounters().toList()).containsExactly(9L, 4L);
+    assertThat(image.getPartition(200).committedCounters().toList()).containsExactly(9L, 5L);
+    assertThat(
+            image
+                .unfinishedTransactions()
+                .lastEntry()
+                .getValue()
+                .getStatus()
+                .getPartitions(0)
+                .getTabletVersionsList())
+        .containsExactly(5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          "format_version":2   | "format_version":1    | needs format_version=2
+          "id":202,            | "id":209,             | expected id=202
+          "visible_version":4, | ~~                    | Invalid visible_version=0 of tablet id=202
+          "visible_version":4, | "visible_version":11, | expected 1 to 10
+          "buckets":[1]        | "buckets":[2]         | Invalid buckets=[2]
+          "version":42         | "version":42,"buckets":[0] | Invalid buckets=[0]
+          """)
+  void namesTheCauseOfInvalidTabletVersions(
+      String target, String replacement, String expectedMessage) {
+    assertThatThrownBy(
+            () -> readManifest(createTabletCounterExample().replace(target, replacement)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private String createTabletCounterExample() {
+    String addedLines = extractCodeBlock(page.lastIndexOf("{\"type\":\"partition\""));
+    return new StringBuilder(example)
+        .insert(example.indexOf("{\"type\":\"label\""), addedLines)
+        .toString()
+        .replace("\"format_version\":1", "\"format_version\":2");
+  }
+
+  private String extractCodeBlock(int startIndex) {
+    return page.substring(startIndex, page.indexOf("```", startIndex));
   }
 
   private MetadataImage readManifest(String text) throws IOException {

@@ -23,7 +23,6 @@ import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.ReplicasCreated;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -94,9 +93,7 @@ record PartitionReplay(MetadataDelta delta) {
             Partition.INITIAL_VERSION,
             PartitionStatistics.EMPTY);
     if (placement.getTabletCounters() && delta.toImage().allowsTabletCounters()) {
-      VersionCounters counters =
-          VersionCounters.createPerTablet(
-              Collections.nCopies(tablets.size(), Partition.INITIAL_VERSION));
+      VersionCounters counters = VersionCounters.createInitial(tablets.size());
       partition = partition.withCounters(counters, counters);
     }
     linkPartition(partition, definition.getName());

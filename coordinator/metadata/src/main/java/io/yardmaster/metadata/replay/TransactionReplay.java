@@ -9,6 +9,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
@@ -312,23 +313,13 @@ record TransactionReplay(MetadataDelta delta) {
       if (partition != null) {
         Partition committed = partition.withNextVersionCommitted(write);
         delta.putPartition(committed);
-        builder.addPartitions(assignVersions(write, committed));
+        builder.addPartitions(PartitionWrites.assignVersions(write, committed));
       }
     }
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
     delta.writeHistory(history -> history.putDecision(status));
     return status;
-  }
-
-  private static PartitionWrite assignVersions(PartitionWrite write, Partition committed) {
-    PartitionWrite.Builder assigned = write.toBuilder().setVersion(committed.committedVersion());
-    if (committed.hasTabletCounters()) {
-      for (int bucket : committed.listWrittenBuckets(write)) {
-        assigned.addTabletVersions(committed.getCommittedTabletVersion(bucket));
-      }
-    }
-    return assigned.build();
   }
 
   private TransactionStatus markAborted(TransactionStatus previous, Refusal refusal) {

@@ -176,6 +176,6 @@ public final class ImageDecoder {
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {
     return tabletVersions.isEmpty()
         ? VersionCounters.createShared(logicalVersion)
-        : VersionCounters.createPerTablet(tabletVersions);
+        : VersionCounters.copyOf(tabletVersions);
   }
 }
