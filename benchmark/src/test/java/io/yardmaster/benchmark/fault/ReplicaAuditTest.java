@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
-import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.protocol.PublishVersionsRequest;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
@@ -56,17 +55,16 @@ class ReplicaAuditTest {
   private static void publishVersion(Member node, long transactionId) throws IOException {
     try (NodeProbe probe = new NodeProbe(node)) {
       Reply state = probe.fetchReplicas();
-      long partitionId =
-          state.getGetReplicas().getReplicasList().stream()
-              .filter(replica -> replica.getStagedTxnIdsList().contains(transactionId))
-              .findFirst()
-              .orElseThrow()
-              .getPartitionId();
       TransactionVersions.Builder versions =
-          TransactionVersions.newBuilder()
-              .setTxnId(transactionId)
-              .addPartitions(
-                  PartitionVersion.newBuilder().setPartitionId(partitionId).setVersion(2));
+          TransactionVersions.newBuilder().setTxnId(transactionId);
+      state.getGetReplicas().getReplicasList().stream()
+          .filter(replica -> replica.getStagedTxnIdsList().contains(transactionId))
+          .forEach(
+              replica ->
+                  versions
+                      .addPartitionsBuilder()
+                      .setPartitionId(replica.getPartitionId())
+                      .setVersion(2));
       probe.sendRead(
           Request.newBuilder()
               .setEpoch(state.getEpoch())

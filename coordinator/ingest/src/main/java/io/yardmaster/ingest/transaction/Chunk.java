@@ -34,6 +34,9 @@ public sealed interface Chunk {
   /** Returns the content of each partition, for change listeners. */
   List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema);
 
+  /** Returns whether the chunk has content for a tablet of one of its partitions. */
+  boolean hasContent(long partitionId, int bucket);
+
   /** Sets the item's content for one tablet, if the chunk has any. */
   void setContent(long partitionId, int bucket, WriteItem.Builder item);
 
@@ -54,6 +57,11 @@ public sealed interface Chunk {
     @Override
     public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
       item.setDeletePredicate(predicate);
+    }
+
+    @Override
+    public boolean hasContent(long partitionId, int bucket) {
+      return true;
     }
   }
 
@@ -145,11 +153,20 @@ public sealed interface Chunk {
 
     @Override
     public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
-      @Nullable ColumnBatch[] encoded = batches.get(partitionId);
-      ColumnBatch batch = encoded == null ? null : encoded[bucket];
+      ColumnBatch batch = findBatch(partitionId, bucket);
       if (batch != null) {
         item.setBatch(batch);
       }
+    }
+
+    @Override
+    public boolean hasContent(long partitionId, int bucket) {
+      return findBatch(partitionId, bucket) != null;
+    }
+
+    private @Nullable ColumnBatch findBatch(long partitionId, int bucket) {
+      @Nullable ColumnBatch[] encoded = batches.get(partitionId);
+      return encoded == null ? null : encoded[bucket];
     }
   }
 }

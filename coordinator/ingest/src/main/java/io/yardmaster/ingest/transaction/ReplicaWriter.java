@@ -231,7 +231,7 @@ final class ReplicaWriter {
       // A commit that lists no bucket means all of them.
       boolean needsRowset =
           !partition.hasTabletCounters()
-              || hasContent(chunk, partition.id(), bucket)
+              || chunk.hasContent(partition.id(), bucket)
               || (bucket == lastBucket && partitionTablets.isEmpty());
       if (needsRowset && !partitionTablets.containsKey(bucket)) {
         TabletWrite tablet = new TabletWrite(partition, bucket);
@@ -239,12 +239,6 @@ final class ReplicaWriter {
         tablets.add(tablet);
       }
     }
-  }
-
-  private static boolean hasContent(Chunk chunk, long partitionId, int bucket) {
-    WriteItem.Builder item = WriteItem.newBuilder();
-    chunk.setContent(partitionId, bucket, item);
-    return item.hasBatch() || item.hasDeletePredicate();
   }
 
   private void sendChunk(Chunk chunk, Predicate<TabletWrite> requiresItem) {

@@ -7,6 +7,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.history.MemoryStore;
@@ -16,6 +17,7 @@ import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -133,6 +135,10 @@ final class JournalChecker {
     boolean needsLevelTwo =
         record.getKindCase().getNumber() > JournalRecord.RAISE_FEATURE_LEVEL_FIELD_NUMBER
             || record.getReplicaChange().getStagedRowsetsCount() > 0
+            || record.getCommand().getPlacementsList().stream()
+                .anyMatch(Placement::getTabletCounters)
+            || record.getCommit().getPartitionsList().stream()
+                .anyMatch(write -> write.getBucketsCount() > 0)
             || !record.getCommit().getRows().isEmpty();
     scheduler.checkRule(
         !needsLevelTwo || before.featureLevel() > FeatureLevel.LOWEST,
@@ -220,6 +226,7 @@ final class JournalChecker {
           txnId,
           read);
     }
+    Set<Long> committedTabletIds = new HashSet<>();
     for (PartitionWrite write : commit.getPartitionsList()) {
       Partition partition = before.getPartition(write.getPartitionId());
       scheduler.checkRule(
@@ -232,7 +239,15 @@ final class JournalChecker {
         journaledTxnIds.add(txnId);
         continue;
       }
-      for (Tablet tablet : partition.layout().getTablets()) {
+      scheduler.incrementCounter(
+          !partition.hasTabletCounters()
+              ? "write: shared counter"
+              : write.getBucketsCount() == 0
+                  ? "write: all tablet counters"
+                  : "write: some tablet counters");
+      for (int bucket : partition.listWrittenBuckets(write)) {
+        Tablet tablet = partition.layout().getTablet(bucket);
+        committedTabletIds.add(tablet.id());
         scheduler.checkRule(
             hasMajority(partition, tablet, replica -> evidence.hasStaged(before, replica, txnId)),
             Rule.S4,
@@ -240,6 +255,20 @@ final class JournalChecker {
             txnId,
             tablet);
       }
+    }
+    scheduler.checkRule(
+        committedTabletIds.containsAll(evidence.getWrittenTabletIds(txnId)),
+        Rule.S4,
+        "txnId=%d wrote to tabletIds=%s, but committed only %s",
+        txnId,
+        evidence.getWrittenTabletIds(txnId),
+        committedTabletIds);
+    if (commit.getPartitionsList().stream()
+            .map(write -> before.getPartition(write.getPartitionId()).hasTabletCounters())
+            .distinct()
+            .count()
+        > 1) {
+      scheduler.incrementCounter("transaction in both counter layouts");
     }
   }
 
@@ -274,15 +303,28 @@ final class JournalChecker {
             partition.id(),
             previousVersion,
             version);
-        for (Tablet tablet : partition.layout().getTablets()) {
-          scheduler.checkRule(
-              hasMajority(
-                  partition, tablet, replica -> evidence.hasVersion(image, replica, version)),
-              Rule.S6,
-              "version=%d is visible without a majority of %s",
-              version,
-              tablet);
-        }
+      }
+      if (previous != null) {
+        checkTabletVersions(previous, partition);
+      }
+    }
+  }
+
+  private void checkTabletVersions(Partition previous, Partition partition) {
+    for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+      long previousVersion = previous.getVisibleTabletVersion(bucket);
+      long version = partition.getVisibleTabletVersion(bucket);
+      if (version != previousVersion) {
+        Tablet tablet = partition.layout().getTablet(bucket);
+        scheduler.checkRule(
+            version == previousVersion + 1
+                && hasMajority(
+                    partition, tablet, replica -> evidence.hasVersion(image, replica, version)),
+            Rule.S6,
+            "version=%d became visible after version=%d without a majority of %s",
+            version,
+            previousVersion,
+            tablet);
       }
     }
   }
@@ -304,39 +346,42 @@ final class JournalChecker {
     Partition partition = image.getPartition(change.getPartitionId());
     Tablet previous = before.getPartition(partition.id()).layout().getTablet(change.getBucket());
     Tablet tablet = partition.layout().getTablet(change.getBucket());
+    long visibleVersion = partition.getVisibleTabletVersion(change.getBucket());
     for (Replica voter : tablet.getVoters()) {
       scheduler.checkRule(
-          previous.getVoters().contains(voter)
-              || evidence.hasVersion(image, voter, partition.visibleVersion()),
+          previous.getVoters().contains(voter) || evidence.hasVersion(image, voter, visibleVersion),
           Rule.S9,
           "%s votes without visibleVersion=%d",
           voter,
-          partition.visibleVersion());
+          visibleVersion);
     }
     // No commit precedes a partition's creation, so until then a removal can lose nothing.
     scheduler.checkRule(
         !partition.created()
             || previous.getVoters().stream()
                 .allMatch(voter -> tablet.findReplica(voter.id()).isPresent())
-            || hasMajority(partition, tablet, replica -> isComplete(partition, replica)),
+            || hasMajority(
+                partition, tablet, replica -> isComplete(partition, change.getBucket(), replica)),
         Rule.S9,
         "A voter was removed without a complete majority in %s",
         tablet);
   }
 
-  private boolean isComplete(Partition partition, Replica replica) {
+  private boolean isComplete(Partition partition, int bucket, Replica replica) {
     for (long txnId : Sets.difference(image.unfinishedTransactions().keySet(), journaledTxnIds)) {
       for (PartitionWrite write : getDecision(txnId).getPartitionsList()) {
-        boolean published =
-            write.getVersion() > 0 && evidence.hasVersion(image, replica, write.getVersion());
-        if (write.getPartitionId() == partition.id()
-            && !published
-            && !evidence.hasStaged(image, replica, txnId)) {
+        if (write.getPartitionId() != partition.id()
+            || !PartitionWrites.includesBucket(write, bucket)) {
+          continue;
+        }
+        long version = PartitionWrites.getTabletVersion(write, bucket);
+        boolean published = version > 0 && evidence.hasVersion(image, replica, version);
+        if (!published && !evidence.hasStaged(image, replica, txnId)) {
           return false;
         }
       }
     }
-    return evidence.hasVersion(image, replica, partition.visibleVersion());
+    return evidence.hasVersion(image, replica, partition.getVisibleTabletVersion(bucket));
   }
 
   private boolean hasMajority(Partition partition, Tablet tablet, Predicate<Replica> condition) {

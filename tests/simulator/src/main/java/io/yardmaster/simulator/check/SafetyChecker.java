@@ -152,8 +152,7 @@ public final class SafetyChecker {
                   || tablets.stream()
                       .anyMatch(
                           written ->
-                              written.partition().getStoragePartitionId(written.bucket())
-                                      == item.getPartitionId()
+                              written.storagePartitionId() == item.getPartitionId()
                                   && written.version() == item.getVersion())),
           Rule.S2,
           "The journal has not committed the published %s",

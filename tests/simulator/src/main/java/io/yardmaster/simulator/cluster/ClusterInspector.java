@@ -7,6 +7,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.simulator.node.NodeHost;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds what is not yet repaired, by looking into the disks and not by asking the master. */
 public record ClusterInspector(SimulatedCluster cluster) {
@@ -29,8 +29,13 @@ public record ClusterInspector(SimulatedCluster cluster) {
    */
   public Optional<String> findUnrepairedTablet(MetadataImage target) {
     for (Partition partition : cluster.getCommittedImage().partitions().values()) {
-      long version = target.partitions().getOrDefault(partition.id(), partition).visibleVersion();
-      for (Tablet tablet : partition.layout().getTablets()) {
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        Tablet tablet = partition.layout().getTablet(bucket);
+        long version =
+            target
+                .partitions()
+                .getOrDefault(partition.id(), partition)
+                .getVisibleTabletVersion(bucket);
         List<Long> versions =
             listIntactVoters(tablet).stream().map(ReplicaModel::getContiguousVersion).toList();
         if (!partition.created()
@@ -52,13 +57,14 @@ public record ClusterInspector(SimulatedCluster cluster) {
    */
   public Optional<String> findUnderReplicatedTablet() {
     for (Partition partition : cluster.getCommittedImage().partitions().values()) {
-      for (Tablet tablet : partition.layout().getTablets()) {
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        Tablet tablet = partition.layout().getTablet(bucket);
+        long version = partition.getCommittedTabletVersion(bucket);
         if (listIntactVoters(tablet).stream()
-                .filter(replica -> replica.getContiguousVersion() >= partition.committedVersion())
+                .filter(replica -> replica.getContiguousVersion() >= version)
                 .count()
             < Scenario.REPLICATION_FACTOR) {
-          return Optional.of(
-              "%s lacks a copy of version=%d".formatted(tablet, partition.committedVersion()));
+          return Optional.of("%s lacks a copy of version=%d".formatted(tablet, version));
         }
       }
     }
@@ -75,9 +81,8 @@ public record ClusterInspector(SimulatedCluster cluster) {
     if (JournaledPrecommits.isJournaled(transaction)) {
       return Scenario.REPLICATION_FACTOR; // No fault of a node may cost it a copy.
     }
-    return transaction.getStatus().getPartitionsList().stream()
-        .flatMap(write -> Stream.ofNullable(image.partitions().get(write.getPartitionId())))
-        .flatMap(partition -> partition.layout().getTablets().stream())
+    return WrittenTablet.listTablets(image, transaction.getStatus()).stream()
+        .map(WrittenTablet::tablet)
         .mapToLong(
             tablet ->
                 listIntactVoters(tablet).stream()
@@ -155,9 +160,11 @@ public record ClusterInspector(SimulatedCluster cluster) {
 
   private Optional<String> findDivergedTablet() {
     for (Partition partition : cluster.getCommittedImage().partitions().values()) {
-      for (Tablet tablet : partition.layout().getTablets()) {
+      for (int bucket = 0; bucket < partition.layout().getBucketCount(); bucket++) {
+        Tablet tablet = partition.layout().getTablet(bucket);
+        long version = partition.getVisibleTabletVersion(bucket);
         if (listIntactVoters(tablet).stream()
-                .map(replica -> replica.readVersion(partition.visibleVersion()))
+                .map(replica -> replica.readVersion(version))
                 .distinct()
                 .count()
             > 1) {

@@ -13,6 +13,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.query.dispatch.DispatchingTabletScanner;
 import io.yardmaster.query.dispatch.StageDispatcher;
@@ -71,7 +72,10 @@ public final class CoordinatorHost extends Host {
     ClusterContext context =
         Master.start(
             new MasterEnvironment(
-                settings,
+                // Masters that differ in this setting mix both layouts in one table.
+                settings.with(
+                    MasterSettings.TABLET_VERSION_COUNTERS,
+                    String.valueOf(scheduler.drawBoolean(0.8))),
                 process.createEventLoop(),
                 background,
                 random,

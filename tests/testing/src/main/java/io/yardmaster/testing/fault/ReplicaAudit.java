@@ -42,9 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges repair by reading the storage nodes directly, without trusting a coordinator. A tablet is
- * complete when three replicas are readable, have reached the version that its partition had when
- * the audit began, and have the same rows wherever they have the same version. Without traffic,
- * that compares the contents of all replicas. Not thread-safe.
+ * complete when three replicas are readable, have reached the version that its counter had when the
+ * audit began, and have the same rows wherever they have the same version. Without traffic, that
+ * compares the contents of all replicas. Not thread-safe.
  */
 public final class ReplicaAudit {
   private static final int REPLICATION_FACTOR = 3;
