@@ -2,7 +2,7 @@ package io.yardmaster.cluster;
 
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.proto.StorageNode;
-import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 
 /**
@@ -20,8 +20,8 @@ public record ConnectionWarmer(ClusterContext cluster, EventLoop loop) {
     loop.schedule(INTERVAL, this::openConnections);
     for (StorageNode node : cluster.metadata().getImage().nodes().values()) {
       if (cluster.health().isNodeAlive(node.getId())) {
-        for (Lane lane : Lane.values()) {
-          cluster.storageClient().connectToNode(node.getAddress(), lane);
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+          cluster.storageClient().connectToNode(node.getAddress(), trafficClass);
         }
       }
     }

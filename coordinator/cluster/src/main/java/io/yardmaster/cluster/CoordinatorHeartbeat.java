@@ -15,8 +15,8 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -150,7 +150,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     Request request =
         image.newRequest(nodeId).setGetReplicas(GetReplicasRequest.getDefaultInstance()).build();
     storageClient
-        .call(image.getNode(nodeId).getAddress(), Lane.HEARTBEAT, request, TIMEOUT)
+        .call(image.getNode(nodeId).getAddress(), TrafficClass.HEARTBEAT, request, TIMEOUT)
         .whenComplete(
             (reply, failure) ->
                 reachesDeadNodes =

@@ -13,8 +13,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
-import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,19 +30,22 @@ import org.jspecify.annotations.Nullable;
 public final class ExportService {
   public static final RpcMethod<BeginExportRequest, BeginExportReply> BEGIN =
       new RpcMethod<>(
-          "export.begin", BeginExportRequest.parser(), BeginExportReply.parser(), PeerLane.BULK);
+          "export.begin",
+          BeginExportRequest.parser(),
+          BeginExportReply.parser(),
+          PeerTrafficClass.BULK);
   public static final RpcMethod<ExportImageRequest, ExportImageReply> READ_IMAGE =
       new RpcMethod<>(
           "export.read_image",
           ExportImageRequest.parser(),
           ExportImageReply.parser(),
-          PeerLane.BULK);
+          PeerTrafficClass.BULK);
   public static final RpcMethod<ExportLabelsRequest, ExportLabelsReply> READ_LABELS =
       new RpcMethod<>(
           "export.read_labels",
           ExportLabelsRequest.parser(),
           ExportLabelsReply.parser(),
-          PeerLane.BULK);
+          PeerTrafficClass.BULK);
 
   private static final int IMAGE_BYTES_PER_REPLY = 4 << 20;
   private static final int LABELS_PER_REPLY = 10_000;

@@ -21,11 +21,11 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,7 +107,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   }
 
   private CompletableFuture<Reply> callNode(
-      String address, Lane lane, Request request, Duration timeout) {
+      String address, TrafficClass trafficClass, Request request, Duration timeout) {
     FakeNode node = nodes.get((int) request.getNodeId());
     return loop.supplyLater(node.replyDelayMillis, () -> node.handleRequest(request));
   }

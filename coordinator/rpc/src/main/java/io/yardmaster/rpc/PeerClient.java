@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 public interface PeerClient {
   /**
    * Sends {@code request} once, without retries. Calls that one thread makes on one address and
-   * lane reach their handlers in order. A call to this process's own address runs the handler on
-   * the calling thread, without serialization.
+   * traffic class reach their handlers in order. A call to this process's own address runs the
+   * handler on the calling thread, without serialization.
    *
    * @return the reply; or the {@code YardmasterException} with which the handler failed, with its
    *     code and message; or an {@link RpcException}. The future may complete on an I/O thread, so
@@ -18,6 +18,9 @@ public interface PeerClient {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout);
 
-  /** Opens the connection of each lane ahead of its first call, if it is closed. Only a hint. */
+  /**
+   * Opens the connection of each traffic class ahead of its first call, if it is closed. Only a
+   * hint.
+   */
   default void connectToPeer(String address) {}
 }

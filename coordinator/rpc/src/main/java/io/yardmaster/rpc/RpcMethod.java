@@ -9,10 +9,10 @@ import com.google.protobuf.Parser;
  * @param name identifies the method on the wire, such as {@code "master.commit"}
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
-    String name, Parser<Q> requestParser, Parser<R> replyParser, PeerLane lane) {
+    String name, Parser<Q> requestParser, Parser<R> replyParser, PeerTrafficClass trafficClass) {
 
-  /** Creates a method on {@link PeerLane#CONTROL}. */
+  /** Creates a method on {@link PeerTrafficClass#CONTROL}. */
   public RpcMethod(String name, Parser<Q> requestParser, Parser<R> replyParser) {
-    this(name, requestParser, replyParser, PeerLane.CONTROL);
+    this(name, requestParser, replyParser, PeerTrafficClass.CONTROL);
   }
 }

@@ -9,13 +9,14 @@ import java.util.concurrent.CompletableFuture;
 public interface StorageClient {
   /**
    * Sends {@code request} once, without retries. Calls that one thread makes on one address and
-   * lane are sent in order.
+   * traffic class are sent in order.
    *
    * @return the node's reply, whatever its status; or an {@link RpcException} if none arrived. The
    *     future may complete on an I/O thread, so dependent actions must be short and never block.
    */
-  CompletableFuture<Reply> call(String address, Lane lane, Request request, Duration timeout);
+  CompletableFuture<Reply> call(
+      String address, TrafficClass trafficClass, Request request, Duration timeout);
 
-  /** Opens the lane's connection ahead of the first call, if it is closed. Only a hint. */
-  default void connectToNode(String address, Lane lane) {}
+  /** Opens the traffic class's connection ahead of the first call, if it is closed. Only a hint. */
+  default void connectToNode(String address, TrafficClass trafficClass) {}
 }

@@ -10,8 +10,8 @@ import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -33,7 +33,7 @@ public record StorageTier(StorageClient client, Progress progress) {
   public NodeInfo fetchNodeInfo(String address) {
     Request probe =
         Request.newBuilder().setHeartbeat(HeartbeatRequest.getDefaultInstance()).build();
-    return awaitReply(address, client.call(address, Lane.ORDER, probe, PROBE_TIMEOUT))
+    return awaitReply(address, client.call(address, TrafficClass.ORDER, probe, PROBE_TIMEOUT))
         .getHeartbeat()
         .getNodeInfo();
   }
@@ -46,7 +46,8 @@ public record StorageTier(StorageClient client, Progress progress) {
     request.setClusterId(node.info().getClusterId()).setNodeId(node.id());
     Reply reply =
         awaitReply(
-            node.address(), client.call(node.address(), Lane.ORDER, request.build(), CALL_TIMEOUT));
+            node.address(),
+            client.call(node.address(), TrafficClass.ORDER, request.build(), CALL_TIMEOUT));
     if (reply.getStatus() != Status.OK) {
       throw new YardmasterException(
           ErrorCode.UNAVAILABLE,

@@ -17,7 +17,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.yardmaster.consensus.proto.RaftReply;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 
 /** One of the library's calls as an {@link RpcMethod}. Its administrative calls are not exposed. */
@@ -28,7 +28,7 @@ record RaftMethod<Q extends Message>(
           "appendEntries",
           AppendEntriesRequest.parser(),
           AppendEntriesResponse.parser(),
-          PeerLane.REPLICATION);
+          PeerTrafficClass.REPLICATION);
 
   /** A heartbeat names only acknowledged entries, so it may overtake those in flight. */
   static final RaftMethod<AppendEntriesRequest> HEARTBEAT =
@@ -36,35 +36,44 @@ record RaftMethod<Q extends Message>(
           "heartbeat",
           AppendEntriesRequest.parser(),
           AppendEntriesResponse.parser(),
-          PeerLane.ELECTION);
+          PeerTrafficClass.ELECTION);
 
   static final RaftMethod<RequestVoteRequest> REQUEST_VOTE =
       new RaftMethod<>(
           "requestVote",
           RequestVoteRequest.parser(),
           RequestVoteResponse.parser(),
-          PeerLane.ELECTION);
+          PeerTrafficClass.ELECTION);
   static final RaftMethod<TimeoutNowRequest> TIMEOUT_NOW =
       new RaftMethod<>(
-          "timeoutNow", TimeoutNowRequest.parser(), TimeoutNowResponse.parser(), PeerLane.ELECTION);
+          "timeoutNow",
+          TimeoutNowRequest.parser(),
+          TimeoutNowResponse.parser(),
+          PeerTrafficClass.ELECTION);
   static final RaftMethod<ReadIndexRequest> READ_INDEX =
       new RaftMethod<>(
-          "readIndex", ReadIndexRequest.parser(), ReadIndexResponse.parser(), PeerLane.ELECTION);
+          "readIndex",
+          ReadIndexRequest.parser(),
+          ReadIndexResponse.parser(),
+          PeerTrafficClass.ELECTION);
   static final RaftMethod<InstallSnapshotRequest> INSTALL_SNAPSHOT =
       new RaftMethod<>(
           "installSnapshot",
           InstallSnapshotRequest.parser(),
           InstallSnapshotResponse.parser(),
-          PeerLane.ELECTION);
+          PeerTrafficClass.ELECTION);
   static final RaftMethod<GetFileRequest> GET_FILE =
-      new RaftMethod<>("getFile", GetFileRequest.parser(), GetFileResponse.parser(), PeerLane.BULK);
+      new RaftMethod<>(
+          "getFile", GetFileRequest.parser(), GetFileResponse.parser(), PeerTrafficClass.BULK);
 
   private RaftMethod(
       String name,
       Parser<Q> requestParser,
       Parser<? extends Message> responseParser,
-      PeerLane lane) {
-    this(new RpcMethod<>("raft." + name, requestParser, RaftReply.parser(), lane), responseParser);
+      PeerTrafficClass trafficClass) {
+    this(
+        new RpcMethod<>("raft." + name, requestParser, RaftReply.parser(), trafficClass),
+        responseParser);
   }
 
   Message decodeResponse(RaftReply reply) throws InvalidProtocolBufferException {

@@ -5,7 +5,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.rpc.PeerClient;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,7 +20,10 @@ import java.util.concurrent.ExecutionException;
 public final class MemberStateClient {
   public static final RpcMethod<Empty, MemberState> GET_MEMBER_STATE =
       new RpcMethod<>(
-          "journal.getMemberState", Empty.parser(), MemberState.parser(), PeerLane.ELECTION);
+          "journal.getMemberState",
+          Empty.parser(),
+          MemberState.parser(),
+          PeerTrafficClass.ELECTION);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

@@ -18,7 +18,7 @@ import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.rpc.PeerClient;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
 import io.yardmaster.rpc.RpcMethod;
@@ -218,7 +218,7 @@ final class TestMember implements PeerClient {
               CompletableFuture.delayedExecutor(voteDelay.toMillis(), TimeUnit.MILLISECONDS));
     }
     Duration delay = replicationDelays.get(target);
-    if (delay == null || method.lane() != PeerLane.REPLICATION) {
+    if (delay == null || method.trafficClass() != PeerTrafficClass.REPLICATION) {
       return transport.call(target, method, request, timeout);
     }
     return new CompletableFuture<NettyTransport>()

@@ -11,7 +11,7 @@ import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Feature;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LoadForwarder implements LoadCommitter {
   private static final RpcMethod<ForwardedLoad, ForwardReply> FORWARD =
       new RpcMethod<>(
-          "ingest.forward", ForwardedLoad.parser(), ForwardReply.parser(), PeerLane.BULK);
+          "ingest.forward", ForwardedLoad.parser(), ForwardReply.parser(), PeerTrafficClass.BULK);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final TransactionContext context;

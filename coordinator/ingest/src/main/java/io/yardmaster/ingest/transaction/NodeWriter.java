@@ -13,7 +13,7 @@ import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
-import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,7 +125,7 @@ final class NodeWriter {
     return context
         .cluster()
         .storageClient()
-        .call(node.getAddress(), Lane.WRITE, request, REQUEST_TIMEOUT);
+        .call(node.getAddress(), TrafficClass.WRITE, request, REQUEST_TIMEOUT);
   }
 
   /** Stops, and returns true, if items are outstanding and the master has found the node dead. */

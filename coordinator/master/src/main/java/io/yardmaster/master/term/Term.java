@@ -13,7 +13,7 @@ import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
-import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -130,13 +130,13 @@ public final class Term {
     if (message.hasHeartbeat()) {
       sendRequest(
           node,
-          Lane.HEARTBEAT,
+          TrafficClass.HEARTBEAT,
           message,
           timeout,
           callback.andThen(_ -> pendingCommands.releaseOrders(node.getId())));
     } else {
       pendingCommands.sendOrHold(
-          node.getId(), () -> sendRequest(node, Lane.ORDER, message, timeout, callback));
+          node.getId(), () -> sendRequest(node, TrafficClass.ORDER, message, timeout, callback));
     }
   }
 
@@ -147,10 +147,14 @@ public final class Term {
   }
 
   private void sendRequest(
-      StorageNode node, Lane lane, Request request, Duration timeout, Consumer<Reply> callback) {
+      StorageNode node,
+      TrafficClass trafficClass,
+      Request request,
+      Duration timeout,
+      Consumer<Reply> callback) {
     environment
         .storageClient()
-        .call(node.getAddress(), lane, request, timeout)
+        .call(node.getAddress(), trafficClass, request, timeout)
         .whenComplete(
             (reply, failure) ->
                 execute(

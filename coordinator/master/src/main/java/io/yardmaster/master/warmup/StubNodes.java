@@ -10,8 +10,8 @@ import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +21,7 @@ final class StubNodes implements StorageClient {
 
   @Override
   public CompletableFuture<Reply> call(
-      String address, Lane lane, Request request, Duration timeout) {
+      String address, TrafficClass trafficClass, Request request, Duration timeout) {
     Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK);
     if (request.hasHeartbeat()) {
       answerHeartbeat(address, request.getHeartbeat(), reply);

@@ -18,8 +18,8 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.FragmentPages;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.RpcException;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +122,10 @@ final class RemoteFragment {
           services
               .storageClient()
               .call(
-                  address, Lane.QUERY, newRequest().setCancelQuery(cancel).build(), CANCEL_TIMEOUT);
+                  address,
+                  TrafficClass.QUERY,
+                  newRequest().setCancelQuery(cancel).build(),
+                  CANCEL_TIMEOUT);
     }
   }
 
@@ -146,7 +149,7 @@ final class RemoteFragment {
     var _ =
         services
             .storageClient()
-            .call(address, Lane.QUERY, probe, PROBE_TIMEOUT)
+            .call(address, TrafficClass.QUERY, probe, PROBE_TIMEOUT)
             .whenComplete((reply, _) -> group.execute(() -> handleProbeOutcome(reply)));
   }
 
@@ -169,7 +172,11 @@ final class RemoteFragment {
     var _ =
         services
             .storageClient()
-            .call(address, Lane.QUERY, request.build(), Duration.ofMillis(getRemainingMillis()))
+            .call(
+                address,
+                TrafficClass.QUERY,
+                request.build(),
+                Duration.ofMillis(getRemainingMillis()))
             .whenComplete(
                 (reply, failure) ->
                     group.execute(() -> handleOutcome(reply, failure, pageHandler)));

@@ -33,9 +33,9 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.protocol.Status;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -126,7 +126,7 @@ public final class FakeStorageNodes implements StorageClient {
 
   @Override
   public CompletableFuture<Reply> call(
-      String address, Lane lane, Request request, Duration timeout) {
+      String address, TrafficClass trafficClass, Request request, Duration timeout) {
     if (request.hasCancelQuery()) {
       CancelQueryRequest cancel = request.getCancelQuery();
       cancel

@@ -5,7 +5,7 @@ import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
 import io.yardmaster.resultcache.proto.PushRequest;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Set;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class ChunkPusher {
   private static final RpcMethod<PushRequest, DeltaAcknowledgment> PUSH =
       new RpcMethod<>(
-          "deltas.push", PushRequest.parser(), DeltaAcknowledgment.parser(), PeerLane.BULK);
+          "deltas.push", PushRequest.parser(), DeltaAcknowledgment.parser(), PeerTrafficClass.BULK);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

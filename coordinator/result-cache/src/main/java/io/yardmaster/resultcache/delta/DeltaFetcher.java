@@ -5,7 +5,7 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.resultcache.proto.EncodedDelta;
 import io.yardmaster.resultcache.proto.FetchDeltasReply;
 import io.yardmaster.resultcache.proto.FetchDeltasRequest;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,10 @@ import org.slf4j.LoggerFactory;
 final class DeltaFetcher {
   private static final RpcMethod<FetchDeltasRequest, FetchDeltasReply> FETCH =
       new RpcMethod<>(
-          "deltas.fetch", FetchDeltasRequest.parser(), FetchDeltasReply.parser(), PeerLane.BULK);
+          "deltas.fetch",
+          FetchDeltasRequest.parser(),
+          FetchDeltasReply.parser(),
+          PeerTrafficClass.BULK);
 
   private static final Logger logger = LoggerFactory.getLogger(DeltaFetcher.class);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);

@@ -5,7 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.yardmaster.resultcache.proto.DeltaAcknowledgment;
 import io.yardmaster.resultcache.proto.SubscribeRequest;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class Subscriptions {
           "deltas.subscribe",
           SubscribeRequest.parser(),
           DeltaAcknowledgment.parser(),
-          PeerLane.BULK);
+          PeerTrafficClass.BULK);
 
   private final DeltaContext context;
   private final Multiset<Long> localPartitionIds = ConcurrentHashMultiset.create();

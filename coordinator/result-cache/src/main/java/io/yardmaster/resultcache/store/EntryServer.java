@@ -16,8 +16,8 @@ import io.yardmaster.resultcache.proto.FetchEntryReply;
 import io.yardmaster.resultcache.proto.FetchEntryRequest;
 import io.yardmaster.resultcache.proto.FindEntriesReply;
 import io.yardmaster.resultcache.proto.FindEntriesRequest;
-import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Optional;
@@ -35,7 +35,7 @@ final class EntryServer {
           "result_cache.fetch_entry",
           FetchEntryRequest.parser(),
           FetchEntryReply.parser(),
-          PeerLane.BULK);
+          PeerTrafficClass.BULK);
 
   /** Raise it when the encoding or the meaning of a state changes within one feature level. */
   private static final int STATE_FORMAT_VERSION = 1;

@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pending calls of one lane to one address, with their timeouts and their byte limit.
+ * The pending calls of one traffic class to one address, with their timeouts and their byte limit.
  *
  * <p>{@link #submitCall} and {@link #openConnection} are thread-safe; all else runs on one event
  * loop. Callers only enqueue, and the loop serializes whatever has gathered and sends it with one

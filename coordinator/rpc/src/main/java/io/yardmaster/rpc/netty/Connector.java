@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Opens the sockets of one lane to one address.
+ * Opens the sockets of one traffic class to one address.
  *
  * @param resolverExecutor runs name resolution, which blocks
  * @param deliveryTimeout see {@link Sockets#createClientBootstrap}

@@ -17,15 +17,15 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.Frame;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.PeerClient;
-import io.yardmaster.rpc.PeerLane;
 import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -43,10 +43,10 @@ import java.util.concurrent.TimeoutException;
  * I/O thread of their own, so that no amount of loads and queries queues in front of them.
  */
 public final class NettyTransport implements StorageClient, PeerClient, PeerServer, AutoCloseable {
-  /** For lanes with small messages, which no receiver ever pushes back on. */
+  /** For traffic classes with small messages, which no receiver ever pushes back on. */
   private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofSeconds(3);
 
-  /** For lanes on which a busy receiver may stop reading for a while (N3). */
+  /** For traffic classes on which a busy receiver may stop reading for a while (N3). */
   private static final Duration LONG_DELIVERY_TIMEOUT = Duration.ofSeconds(15);
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -62,8 +62,10 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
       Executors.newFixedThreadPool(
           RESOLVER_THREAD_COUNT, Thread.ofPlatform().name("rpc-resolver-", 1).daemon().factory());
 
-  private final Map<Lane, LaneClient<Frame>> storageLanes = new EnumMap<>(Lane.class);
-  private final Map<PeerLane, LaneClient<PeerFrame>> peerLanes = new EnumMap<>(PeerLane.class);
+  private final Map<TrafficClass, ConnectionPool<Frame>> storagePools =
+      new EnumMap<>(TrafficClass.class);
+  private final Map<PeerTrafficClass, ConnectionPool<PeerFrame>> peerPools =
+      new EnumMap<>(PeerTrafficClass.class);
   private final Credentials credentials;
   private final long maxQueuedBytes;
   private final String ownAddress;
@@ -76,13 +78,17 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     this.credentials = credentials;
     maxQueuedBytes = settings.get(RpcSettings.RPC_MAX_QUEUED_BYTES);
     sharedEventLoops = Sockets.createEventLoops("rpc-io", getThreadCount(settings));
-    for (Lane lane : Lane.values()) {
-      storageLanes.put(
-          lane, new LaneClient<>(lane, registry, address -> createStorageQueue(address, lane)));
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      storagePools.put(
+          trafficClass,
+          new ConnectionPool<>(
+              trafficClass, registry, address -> createStorageQueue(address, trafficClass)));
     }
-    for (PeerLane lane : PeerLane.values()) {
-      peerLanes.put(
-          lane, new LaneClient<>(lane, registry, address -> createPeerQueue(address, lane)));
+    for (PeerTrafficClass trafficClass : PeerTrafficClass.values()) {
+      peerPools.put(
+          trafficClass,
+          new ConnectionPool<>(
+              trafficClass, registry, address -> createPeerQueue(address, trafficClass)));
     }
     String host = HostAndPort.fromString(settings.get(CoordinatorSettings.RPC_ADDRESS)).getHost();
     ownAddress = HostAndPort.fromParts(host, bindPort(bindAddress)).toString();
@@ -113,8 +119,8 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
 
   @Override
   public CompletableFuture<Reply> call(
-      String address, Lane lane, Request request, Duration timeout) {
-    return requireNonNull(storageLanes.get(lane))
+      String address, TrafficClass trafficClass, Request request, Duration timeout) {
+    return requireNonNull(storagePools.get(trafficClass))
         .submitCall(address, new StorageProtocol.StorageCall(request), timeout);
   }
 
@@ -124,19 +130,19 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     if (address.equals(ownAddress)) {
       return callLocalHandler(method, request, timeout);
     }
-    return requireNonNull(peerLanes.get(method.lane()))
+    return requireNonNull(peerPools.get(method.trafficClass()))
         .submitCall(address, new PeerProtocol.PeerCall<>(method, request), timeout);
   }
 
   @Override
-  public void connectToNode(String address, Lane lane) {
-    requireNonNull(storageLanes.get(lane)).openConnection(address);
+  public void connectToNode(String address, TrafficClass trafficClass) {
+    requireNonNull(storagePools.get(trafficClass)).openConnection(address);
   }
 
   @Override
   public void connectToPeer(String address) {
     if (!address.equals(ownAddress)) {
-      peerLanes.values().forEach(lane -> lane.openConnection(address));
+      peerPools.values().forEach(pool -> pool.openConnection(address));
     }
   }
 
@@ -160,8 +166,8 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
           .awaitUninterruptibly();
     }
     resolverExecutor.shutdownNow();
-    storageLanes.values().forEach(LaneClient::failRemainingCalls);
-    peerLanes.values().forEach(LaneClient::failRemainingCalls);
+    storagePools.values().forEach(ConnectionPool::failRemainingCalls);
+    peerPools.values().forEach(ConnectionPool::failRemainingCalls);
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocalHandler(
@@ -186,8 +192,8 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     return result;
   }
 
-  private CallQueue<Frame> createStorageQueue(String address, Lane lane) {
-    boolean heartbeat = lane == Lane.HEARTBEAT;
+  private CallQueue<Frame> createStorageQueue(String address, TrafficClass trafficClass) {
+    boolean heartbeat = trafficClass == TrafficClass.HEARTBEAT;
     return new CallQueue<>(
         new Connector(
             address,
@@ -198,14 +204,14 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
         maxQueuedBytes);
   }
 
-  private CallQueue<PeerFrame> createPeerQueue(String address, PeerLane lane) {
+  private CallQueue<PeerFrame> createPeerQueue(String address, PeerTrafficClass trafficClass) {
     return new CallQueue<>(
         new Connector(
             address,
-            (lane.isRaftLane() ? raftEventLoops : sharedEventLoops).next(),
+            (trafficClass.isRaftTraffic() ? raftEventLoops : sharedEventLoops).next(),
             resolverExecutor,
-            lane == PeerLane.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT),
-        new PeerProtocol(credentials, lane),
+            trafficClass == PeerTrafficClass.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT),
+        new PeerProtocol(credentials, trafficClass),
         maxQueuedBytes);
   }
 

@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 
@@ -18,7 +18,7 @@ import java.security.SecureRandom;
  *
  * <ol>
  *   <li>Client: the greeting, which is {@link #MARKER}, {@link #VERSION}, whether the connection is
- *       a Raft lane, and a nonce.
+ *       a Raft traffic class, and a nonce.
  *   <li>Server: a nonce.
  *   <li>Client: its proof, an HMAC of both messages.
  *   <li>Server: its own proof, only if the client's was right.
@@ -30,7 +30,7 @@ final class PeerHandshake {
 
   private static final byte VERSION = 1;
   private static final int VERSION_OFFSET = 1;
-  private static final int RAFT_LANE_OFFSET = 2;
+  private static final int RAFT_TRAFFIC_OFFSET = 2;
   private static final int NONCE_OFFSET = 3;
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -55,9 +55,9 @@ final class PeerHandshake {
     this.serverNonce = serverNonce;
   }
 
-  static byte[] createGreeting(PeerLane lane) {
+  static byte[] createGreeting(PeerTrafficClass trafficClass) {
     return Bytes.concat(
-        new byte[] {MARKER, VERSION, (byte) (lane.isRaftLane() ? 1 : 0)}, createNonce());
+        new byte[] {MARKER, VERSION, (byte) (trafficClass.isRaftTraffic() ? 1 : 0)}, createNonce());
   }
 
   static byte[] createNonce() {
@@ -71,8 +71,8 @@ final class PeerHandshake {
         channel, Sockets.allocateFrame(channel.alloc(), message.length).writeBytes(message));
   }
 
-  boolean isRaftLane() {
-    return greeting[RAFT_LANE_OFFSET] == 1;
+  boolean isRaftTraffic() {
+    return greeting[RAFT_TRAFFIC_OFFSET] == 1;
   }
 
   void sendProof(Channel channel, Side side) {

@@ -11,16 +11,16 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The client's half of one lane of the protocol between coordinators. */
+/** The client's half of one traffic class of the protocol between coordinators. */
 final class PeerProtocol implements ClientProtocol<PeerFrame> {
   private final Credentials credentials;
-  private final PeerLane lane;
+  private final PeerTrafficClass trafficClass;
 
   /** One request to a coordinator. */
   record PeerCall<Q extends MessageLite, R extends MessageLite>(RpcMethod<Q, R> method, Q request)
@@ -48,9 +48,9 @@ final class PeerProtocol implements ClientProtocol<PeerFrame> {
     }
   }
 
-  PeerProtocol(Credentials credentials, PeerLane lane) {
+  PeerProtocol(Credentials credentials, PeerTrafficClass trafficClass) {
     this.credentials = credentials;
-    this.lane = lane;
+    this.trafficClass = trafficClass;
   }
 
   @Override
@@ -67,7 +67,7 @@ final class PeerProtocol implements ClientProtocol<PeerFrame> {
             tls ->
                 tls.clientContext().newHandler(channel.alloc(), server.getHost(), server.getPort()))
         .ifPresent(channel.pipeline()::addFirst);
-    byte[] greeting = PeerHandshake.createGreeting(lane);
+    byte[] greeting = PeerHandshake.createGreeting(trafficClass);
     PeerHandshake.sendMessage(channel, greeting);
     return new Handshake() {
       private @Nullable PeerHandshake handshake;

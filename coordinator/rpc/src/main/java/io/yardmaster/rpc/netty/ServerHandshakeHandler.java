@@ -118,7 +118,7 @@ final class ServerHandshakeHandler extends FrameHandler {
   private void acceptPeerProof(Channel channel, PeerHandshake handshake, ByteBuf frame) {
     handshake.verifyProof(frame, PeerHandshake.Side.CLIENT);
     requireNonNull(timer).cancel(false);
-    if (!handshake.isRaftLane()) {
+    if (!handshake.isRaftTraffic()) {
       startServingPeer(channel, handshake);
       return;
     }

@@ -9,7 +9,7 @@ import io.netty.pkitesting.X509Bundle;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.rpc.PeerLane;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
 import io.yardmaster.rpc.RpcMethod;
@@ -33,18 +33,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerTransportTest extends TransportFixture {
-  private static final RpcMethod<StringValue, StringValue> METHOD = createMethod(PeerLane.CONTROL);
+  private static final RpcMethod<StringValue, StringValue> METHOD =
+      createMethod(PeerTrafficClass.CONTROL);
   private static final StringValue REQUEST = StringValue.of("request");
 
   @ParameterizedTest
-  @EnumSource(PeerLane.class)
-  void deliversPipelinedCallsInOrderOnTheThreadOfTheirLane(PeerLane lane) {
+  @EnumSource(PeerTrafficClass.class)
+  void deliversPipelinedCallsInOrderOnTheThreadOfTheirTrafficClass(PeerTrafficClass trafficClass) {
     NettyTransport server = startTransport();
     NettyTransport client = startTransport();
     List<String> receivedValues = Collections.synchronizedList(new ArrayList<>());
     Set<String> threadNames = ConcurrentHashMap.newKeySet();
     server.register(
-        createMethod(lane),
+        createMethod(trafficClass),
         request -> {
           receivedValues.add(request.getValue());
           threadNames.add(Thread.currentThread().getName());
@@ -60,7 +61,10 @@ class PeerTransportTest extends TransportFixture {
             .map(
                 value ->
                     client.call(
-                        server.getAddress(), createMethod(lane), StringValue.of(value), TIMEOUT))
+                        server.getAddress(),
+                        createMethod(trafficClass),
+                        StringValue.of(value),
+                        TIMEOUT))
             .toList();
 
     assertThat(calls.stream().map(call -> call.join().getValue()).toList()).isEqualTo(values);
@@ -68,7 +72,7 @@ class PeerTransportTest extends TransportFixture {
     assertThat(threadNames)
         .singleElement()
         .asString()
-        .startsWith(lane.isRaftLane() ? "rpc-raft" : "rpc-io");
+        .startsWith(trafficClass.isRaftTraffic() ? "rpc-raft" : "rpc-io");
   }
 
   @ParameterizedTest
@@ -186,7 +190,7 @@ class PeerTransportTest extends TransportFixture {
   }
 
   private void assertOnlyMatchingPeerIsServed(Settings serverSettings, Settings otherSettings) {
-    RpcMethod<StringValue, StringValue> method = createMethod(PeerLane.REPLICATION);
+    RpcMethod<StringValue, StringValue> method = createMethod(PeerTrafficClass.REPLICATION);
     NettyTransport server = startTransport(serverSettings);
     AtomicInteger requestCount = new AtomicInteger();
     server.register(
@@ -221,7 +225,7 @@ class PeerTransportTest extends TransportFixture {
         .with(RpcSettings.PEER_TLS_KEY_FILE, writeFile(member.getPrivateKeyPEM()));
   }
 
-  private static RpcMethod<StringValue, StringValue> createMethod(PeerLane lane) {
-    return new RpcMethod<>("test.method", StringValue.parser(), StringValue.parser(), lane);
+  private static RpcMethod<StringValue, StringValue> createMethod(PeerTrafficClass trafficClass) {
+    return new RpcMethod<>("test.method", StringValue.parser(), StringValue.parser(), trafficClass);
   }
 }

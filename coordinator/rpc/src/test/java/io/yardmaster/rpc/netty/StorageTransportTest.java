@@ -14,9 +14,9 @@ import io.yardmaster.protocol.ReportTabletsRequest;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.EncodedReport;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.RpcException.Reason;
 import io.yardmaster.rpc.RpcSettings;
+import io.yardmaster.rpc.TrafficClass;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -65,7 +65,7 @@ class StorageTransportTest extends TransportFixture {
   @Test
   void usesConnectionThatWasOpenedAheadOfTheCall() throws IOException {
     try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      transport.connectToNode("127.0.0.1:" + node.getLocalPort(), Lane.ORDER);
+      transport.connectToNode("127.0.0.1:" + node.getLocalPort(), TrafficClass.ORDER);
       try (Socket socket = node.accept()) {
         sendReply(socket, readFrame(socket), Status.OK);
 
@@ -153,7 +153,8 @@ class StorageTransportTest extends TransportFixture {
   }
 
   private CompletableFuture<Reply> callNode(ServerSocket node, Request.Builder request) {
-    return transport.call("127.0.0.1:" + node.getLocalPort(), Lane.ORDER, request.build(), TIMEOUT);
+    return transport.call(
+        "127.0.0.1:" + node.getLocalPort(), TrafficClass.ORDER, request.build(), TIMEOUT);
   }
 
   private Socket connectToTransport() throws IOException {

@@ -11,7 +11,7 @@ import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
-import io.yardmaster.rpc.Lane;
+import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.statement.session.StatementContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -74,7 +74,8 @@ record ReplicaReport(
                   context
                       .getCluster()
                       .storageClient()
-                      .call(image.getNode(nodeId).getAddress(), Lane.QUERY, request, TIMEOUT)
+                      .call(
+                          image.getNode(nodeId).getAddress(), TrafficClass.QUERY, request, TIMEOUT)
                       .exceptionally(_ -> Reply.getDefaultInstance()));
             });
 

@@ -26,8 +26,8 @@ import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.rpc.FragmentPages;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.statement.listing.Listing;
 import io.yardmaster.statement.listing.PlacedReplica;
@@ -143,7 +143,7 @@ final class ConsistencyCheck {
         request ->
             client.call(
                 image.getNode(nodeId).getAddress(),
-                Lane.QUERY,
+                TrafficClass.QUERY,
                 image.newRequest(nodeId).mergeFrom(request.build()).build(),
                 timeout);
     return FragmentPages.readAllBatches(fragment, node).thenApply(ConsistencyCheck::decodeDigests);

@@ -8,13 +8,13 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.EncodedReport;
-import io.yardmaster.rpc.Lane;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.simulator.runtime.Host;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class VirtualTransport implements StorageClient, PeerClient, PeerSe
 
   @Override
   public CompletableFuture<Reply> call(
-      String address, Lane lane, Request request, Duration timeout) {
+      String address, TrafficClass trafficClass, Request request, Duration timeout) {
     scheduler.incrementCounter("node call: " + request.getBodyCase());
     return cluster.callNode(host, address, request, timeout);
   }

@@ -12,20 +12,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
- * The connections of one lane, one per address, and the lane's metrics. Thread-safe.
+ * The connections of one traffic class, one per address, and the traffic class's metrics.
+ * Thread-safe.
  *
  * @param <F> a reply frame
  */
-final class LaneClient<F> {
+final class ConnectionPool<F> {
   private final Function<String, CallQueue<F>> queueFactory;
   private final Map<String, CallQueue<F>> queuesByAddress = new ConcurrentHashMap<>();
   private final Counter callCounter;
   private final Counter requestByteCounter;
   private final Counter unansweredCallCounter;
 
-  LaneClient(Enum<?> lane, MeterRegistry registry, Function<String, CallQueue<F>> queueFactory) {
+  ConnectionPool(
+      Enum<?> trafficClass, MeterRegistry registry, Function<String, CallQueue<F>> queueFactory) {
     this.queueFactory = queueFactory;
-    Tags tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
+    Tags tags = Tags.of("lane", trafficClass.name().toLowerCase(Locale.ROOT));
     callCounter = registry.counter("yardmaster.rpc.calls", tags);
     requestByteCounter = registry.counter("yardmaster.rpc.request.bytes", tags);
     unansweredCallCounter = registry.counter("yardmaster.rpc.unanswered.calls", tags);
