@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
 /** Streams the ids 0, 1, 2, ... through the real connector, with a fault between checkpoints. */
 class FlinkConnectorTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int WRITER_COUNT = 8;
+
   private static TestCluster cluster;
 
   @TempDir Path directory;
@@ -78,6 +80,7 @@ class FlinkConnectorTest {
     JobClient job =
         startJob(
             "task_failure",
+            /* parallelism= */ 1,
             new RowFormatter("{\"id\":%d}", failureRequest),
             Map.of("format", "json", "read_json_by_line", "true", "compress_type", "gz"));
     try {
@@ -97,7 +100,10 @@ class FlinkConnectorTest {
     LocalCluster members = cluster.getCluster();
     JobClient job =
         startJob(
-            "master_failure", new RowFormatter("%d", directory.resolve("fail").toFile()), Map.of());
+            "master_failure",
+            WRITER_COUNT,
+            new RowFormatter("%d", directory.resolve("fail").toFile()),
+            Map.of());
     try {
       awaitMoreRows(cluster.getClient(0), "master_failure");
       Member master = members.waitForMaster();
@@ -111,6 +117,7 @@ class FlinkConnectorTest {
       awaitMoreRows(survivor, "master_failure");
 
       assertIdsAreConsecutive(survivor, "master_failure");
+      assertLoadsShareVersions(survivor, "master_failure");
     } finally {
       job.cancel().get();
       members.start();
@@ -118,7 +125,8 @@ class FlinkConnectorTest {
   }
 
   private static JobClient startJob(
-      String table, RowFormatter formatter, Map<String, String> headers) throws Exception {
+      String table, int parallelism, RowFormatter formatter, Map<String, String> headers)
+      throws Exception {
     cluster
         .getClient(0)
         .executeSql(
@@ -142,7 +150,8 @@ class FlinkConnectorTest {
             WatermarkStrategy.noWatermarks(),
             "ids")
         .map(formatter)
-        .sinkTo(createSink(table, headers));
+        .sinkTo(createSink(table, headers))
+        .setParallelism(parallelism);
     return environment.executeAsync(table);
   }
 
@@ -172,9 +181,10 @@ class FlinkConnectorTest {
         .build();
   }
 
-  /** Waits for three commits, of which at most two can have been under way before this call. */
+  /** Waits for three commits of one writer, of which at most two can have been under way before. */
   private static void awaitMoreRows(CoordinatorClient client, String table) {
-    String sql = "SELECT count(*) FROM flink." + table;
+    // Flink distributes the ids round-robin.
+    String sql = "SELECT count(*) FROM flink.%s WHERE id %% %d = 0".formatted(table, WRITER_COUNT);
     for (int commit = 0; commit < 3; commit++) {
       List<Map<String, String>> previous = client.executeSql(sql);
       Polling.requireWithin(
@@ -182,13 +192,29 @@ class FlinkConnectorTest {
     }
   }
 
+  private static void assertLoadsShareVersions(CoordinatorClient client, String table) {
+    long loadCount =
+        client.executeSql("SHOW TRANSACTION FROM flink WHERE label LIKE 'job%'").stream()
+            .filter(row -> table.equals(row.get("TableName")) && row.containsValue("VISIBLE"))
+            .count();
+    String version =
+        client.executeSql("SHOW PARTITIONS FROM flink." + table).getFirst().get("VisibleVersion");
+    assertThat(Long.parseLong(version)).isLessThan(loadCount * 3 / 4);
+  }
+
+  /** The writers of a checkpoint commit separately, so a gap is a loss only if it persists. */
   private static void assertIdsAreConsecutive(CoordinatorClient client, String table) {
-    Map<String, String> counts =
-        client
-            .executeSql(
-                "SELECT count(*) AS all_ids, count(DISTINCT id) AS distinct_ids, max(id) + 1 AS expected FROM flink."
-                    + table)
-            .getFirst();
-    assertThat(counts.values()).as("%s", counts).containsOnly(counts.get("expected"));
+    long idCount = selectNumber(client, "SELECT max(id) + 1 FROM flink." + table);
+    String source = " FROM flink.%s WHERE id < %d".formatted(table, idCount);
+    Polling.requireWithin(
+        TIMEOUT,
+        "every id below " + idCount,
+        () -> selectNumber(client, "SELECT count(DISTINCT id)" + source) == idCount);
+    assertThat(selectNumber(client, "SELECT count(*) - count(DISTINCT id) FROM flink." + table))
+        .isZero();
+  }
+
+  private static long selectNumber(CoordinatorClient client, String sql) {
+    return Long.parseLong(client.executeSql(sql).getFirst().values().iterator().next());
   }
 }

@@ -1,0 +1,75 @@
+package io.yardmaster.adoption;
+
+import static io.yardmaster.adoption.CutOverFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.adoption.legacy.LegacyRow;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No node has the rows of a journaled pre-commit, so the manifest must. */
+class JournaledPrecommitExportTest {
+  private CutOverFixture fixture;
+
+  @BeforeEach
+  void createTableAfterFinalCutOver() throws IOException {
+    fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3));
+    fixture.adoptTier();
+    fixture.getClient().executeSql("ALTER SYSTEM FINALIZE CUTOVER");
+    fixture
+        .getClient()
+        .executeSql(
+            """
+        CREATE TABLE freight.events (shift INT, parcel BIGINT, amount BIGINT) DUPLICATE KEY(shift)
+        PARTITION BY RANGE(shift) (FROM (0) TO (2) INTERVAL 1) DISTRIBUTED BY HASH(parcel) BUCKETS 2
+        """);
+  }
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.close();
+  }
+
+  @Test
+  void recoveryKeepsRowsAndReportsLoadsThatMayHaveCommitted() {
+    long pendingId = precommitRow("pending", "0\t1\t10");
+    long committedId = precommitRow("committed-later", "1\t2\t20");
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    assertThat(finishLoad(committedId, "commit")).isEqualTo("VISIBLE");
+    fixture.replaceCoordinators();
+    String command = "adopt run --recover --manifest " + manifestFile;
+
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    assertRefused(
+        fixture.runCommand(command), "Found 1 AMBIGUOUS_TRANSACTION;", "label=committed-later");
+    fixture.runCommand(command + " --accept AMBIGUOUS_TRANSACTION").requireSuccess();
+
+    assertThat(finishLoad(committedId, "abort")).isEqualTo("ABORTED");
+    assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events"))
+        .containsExactly(new LegacyRow(0, 1, 10), new LegacyRow(1, 2, 20));
+  }
+
+  private long precommitRow(String label, String row) {
+    return fixture
+        .getClient()
+        .sendStreamLoad(
+            "freight", "events", Map.of("label", label, "two_phase_commit", "true"), row)
+        .path("TxnId")
+        .asLong();
+  }
+
+  private String finishLoad(long txnId, String operation) {
+    return fixture
+        .getClient()
+        .finishTwoPhaseLoad("freight", txnId, operation)
+        .path("state")
+        .asText();
+  }
+}
