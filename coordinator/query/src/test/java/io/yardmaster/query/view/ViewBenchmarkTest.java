@@ -28,6 +28,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -89,36 +90,65 @@ class ViewBenchmarkTest {
     List<ViewState> builtStates = views.findStates(lookup);
     long byteCount = builtStates.stream().mapToLong(ViewState::getRetainedBytes).sum();
     long groupCount = builtStates.stream().mapToLong(ViewState::getRowCount).sum();
-    List<Batch> loads =
-        IntStream.range(0, LOAD_COUNT)
-            .mapToObj(
-                load -> generateRows(ROW_COUNT + load * ROWS_PER_LOAD, 1, ROWS_PER_LOAD).compact())
-            .toList();
-    Batch noRows = generateRows(0, 1, 0);
 
     double analysisMicros = measureRepetitions(_ -> deriveLookup(plan));
     double baseMicros = measureAnswer(lookup);
     double weekMicros = measureWeek(plan, lookup, !Boolean.getBoolean("hashDistinctValues"));
-    double loadMicros =
-        measureMicros(
-            LOAD_COUNT,
-            load -> {
-              views.applyChange(noRows, loads.get(load));
-              return views;
-            });
+    DoubleSummaryStatistics loadMicros = measureLoads();
     double advancedMicros = measureAnswer(lookup);
 
     System.out.printf(
-        "%-16s groups=%d bytesPerGroup=%.1f analysisMicros=%.1f microsPerChangedRow=%.2f answerMicros=%.1f afterLoads=%.1f weekMicros=%.1f%n",
+        "%-16s groups=%d bytesPerGroup=%.1f analysisMicros=%.1f microsPerChangedRow=%.2f maxLoadMicros=%.0f answerMicros=%.1f afterLoads=%.1f weekMicros=%.1f%n",
         name,
         groupCount,
         (double) byteCount / groupCount,
         analysisMicros,
-        loadMicros / ROWS_PER_LOAD,
+        loadMicros.getAverage() / ROWS_PER_LOAD,
+        loadMicros.getMax(),
         baseMicros,
         advancedMicros,
         weekMicros);
     assertThat(views.getScanCount()).isEqualTo(lookup.getViews().size());
+  }
+
+  /** Candidate 0 is one view for all filter values, and candidate 1 a view for each. */
+  @ParameterizedTest
+  @CsvSource({"hub,customer,0", "hub,customer,1", "customer,hub,0", "customer,hub,1"})
+  void measuresPullUp(String filterColumn, String groupColumn, int candidateIndex) {
+    assumeTrue("pull-up".matches(System.getProperty("panel", ".*")));
+    RandomGenerator random = new SplittableRandom(1);
+    for (int query = 0; query < 300; query++) {
+      String sql =
+          "SELECT %s, COUNT(*), SUM(grams), SUM(price) FROM shipments WHERE %s = %d GROUP BY 1"
+              .formatted(groupColumn, filterColumn, generateValue(filterColumn, 0, random));
+      assertThat(
+              views.runThroughViews(catalog.distributePlan(catalog.planQuery(sql)), candidateIndex))
+          .isNotEmpty();
+    }
+    long byteCount = views.getStates().stream().mapToLong(ViewState::getRetainedBytes).sum();
+
+    System.out.printf(
+        "filter=%s candidate=%d scans=%d bytes=%d microsPerChangedRow=%.2f%n",
+        filterColumn,
+        candidateIndex,
+        views.getScanCount(),
+        byteCount,
+        measureLoads().getAverage() / ROWS_PER_LOAD);
+  }
+
+  /** Advances all views, and returns the microseconds for each of the later half of the loads. */
+  private DoubleSummaryStatistics measureLoads() {
+    DoubleSummaryStatistics micros = new DoubleSummaryStatistics();
+    Batch noRows = generateRows(0, 1, 0);
+    for (int load = 0; load < LOAD_COUNT; load++) {
+      Batch rows = generateRows(ROW_COUNT + load * ROWS_PER_LOAD, 1, ROWS_PER_LOAD).compact();
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      views.applyChange(noRows, rows);
+      if (load >= LOAD_COUNT / 2) {
+        micros.accept((THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3);
+      }
+    }
+    return micros;
   }
 
   private double measureAnswer(ViewLookup lookup) {
