@@ -21,15 +21,19 @@ record ProbeTable(String name) {
   static final long HIGH_ID = 1_000_000;
 
   static ProbeTable create(CoordinatorClient client, String name) {
+    return create(client, name, /* bucketCount= */ 2);
+  }
+
+  static ProbeTable create(CoordinatorClient client, String name, int bucketCount) {
     client.executeSql("CREATE DATABASE IF NOT EXISTS " + DATABASE);
     ProbeTable table = new ProbeTable(name);
     client.executeSql(
         """
         CREATE TABLE %s (id BIGINT NOT NULL) DUPLICATE KEY (id)
         PARTITION BY RANGE (id) (PARTITION low VALUES LESS THAN ('%d'), PARTITION high VALUES LESS THAN ('%d'))
-        DISTRIBUTED BY HASH (id) BUCKETS 2
+        DISTRIBUTED BY HASH (id) BUCKETS %d
         """
-            .formatted(table, HIGH_ID, 2 * HIGH_ID));
+            .formatted(table, HIGH_ID, 2 * HIGH_ID, bucketCount));
     return table;
   }
 

@@ -122,6 +122,45 @@ class ShortScenariosTest {
         .allMatch(row -> Long.parseLong(row.get("VisibleVersion")) < writerCount / 4);
   }
 
+  /** No later load reveals that a replica has missed the last write to its tablet. */
+  @Test
+  void keepsLoadsIntoFewTabletsAtomicWhileANodeAndTheMasterDie() {
+    CoordinatorClient client = loaded.getFollowers().getFirst().client();
+    ProbeTable table = ProbeTable.create(client, "t", /* bucketCount= */ 64);
+    int loadCount = 30;
+    int rowsPerLoad = 3;
+
+    for (int index = 0; index < loadCount; index++) {
+      if (index == loadCount / 3) {
+        loaded.faults.killMember(loaded.cluster.getNodes().getFirst());
+      }
+      String label = "load-" + index;
+      long endId = (index + 1L) * rowsPerLoad;
+      long[] ids = LongStream.range(endId - rowsPerLoad, endId).toArray();
+      CompletableFuture<?> load =
+          Concurrency.startTask(
+              () ->
+                  Polling.waitUntil(
+                      TIMEOUT, () -> ProbeTable.isVisible(table.sendLoad(client, label, ids))));
+      if (index == 2 * loadCount / 3) {
+        loaded.faults.killMember(loaded.cluster.waitForMaster());
+      }
+      assertThat(table.selectIds(client).size() % rowsPerLoad).isZero();
+      load.join();
+      assertThat(table.selectIds(client)).isEqualTo(LongStream.range(0, endId).boxed().toList());
+    }
+    loaded.cluster.start();
+
+    assertThat(client.executeSql("SHOW TABLETS FROM " + table))
+        .allMatch(row -> Long.parseLong(row.get("VisibleVersion")) < loadCount / 3);
+    Polling.requireWithin(
+        TIMEOUT,
+        "the repair",
+        () ->
+            client.executeSql("SHOW TABLETS FROM " + table).stream()
+                .allMatch(row -> row.get("Status").equals("OK")));
+  }
+
   @Test
   void commitsPreCommittedLoadsAfterRestarts() {
     Member receiver = loaded.getFollowers().getFirst();
