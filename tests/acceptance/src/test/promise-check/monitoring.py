@@ -271,6 +271,7 @@ cluster.create_cluster(
     dict(report_interval="2s", disk_quota_bytes=NODE_QUOTA),
     dead_node_grace_period="2s",
     load_publish_timeout="3s",
+    max_journaled_load_bytes=0,  # Two alerts are triggered with staged pre-commits.
 )
 cluster.start_cluster()
 alert_names = start_prometheus()

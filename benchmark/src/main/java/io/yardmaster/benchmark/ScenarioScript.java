@@ -31,6 +31,7 @@ import java.util.function.BiFunction;
 final class ScenarioScript {
   private static final int BURST_QUERY_COUNT = 1500;
   private static final Duration SENDER_OUTAGE = Duration.ofMinutes(2);
+  private static final int CHECKPOINT_WRITER_COUNT = 200;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final String DISK_CACHE_DIRECTORY = "result-cache";
@@ -55,15 +56,19 @@ final class ScenarioScript {
   /** Returns when the run is over. A scenario's event lasts for the middle third of the run. */
   void playEvents(Traffic traffic) {
     Duration duration = Duration.ofSeconds(options.seconds);
+    int writerCount =
+        options.checkpointWriterCount.orElse(
+            scenario == Scenario.CHECKPOINTS ? CHECKPOINT_WRITER_COUNT : 0);
+    if (writerCount > 0) {
+      traffic.startCheckpoints(writerCount);
+    }
     if (scenario == Scenario.RANDOM_FAULTS) {
       injectRandomFaults(traffic, duration);
       return;
     }
     scenario.findBackgroundJob().ifPresent(traffic::startBackgroundJob);
     scenario.findReaderJob().ifPresent(traffic::startReaders);
-    if (scenario == Scenario.CHECKPOINTS) {
-      traffic.startCheckpoints();
-    }
+
     Polling.sleep(duration.dividedBy(3));
     try (Fault _ = startEvent(traffic)) {
       Polling.sleep(duration.dividedBy(3));

@@ -198,6 +198,12 @@ final class WorkloadOptions {
   List<Integer> clientCounts = List.of(1000);
 
   @Option(
+      names = "--checkpoint-writers",
+      paramLabel = "COUNT",
+      description = "Adds two-phase writers to any scenario. The scenario checkpoints has 200.")
+  Optional<Integer> checkpointWriterCount = Optional.empty();
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "KIND",

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * pre-commit, and once all have succeeded, all commit. Checkpoints are open-loop.
  */
 final class CheckpointWriters {
-  private static final int WRITER_COUNT = 200;
+
   private static final int ROWS_PER_WRITER = 50;
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
@@ -30,8 +31,11 @@ final class CheckpointWriters {
   private final RequestLog precommits;
   private final RequestLog commits;
   private final RequestLog reads;
+  private final int writerCount;
+  private final AtomicLong sentLoadCount = new AtomicLong();
 
-  CheckpointWriters(Driver driver, RandomGenerator random, RequestLog log) {
+  CheckpointWriters(Driver driver, int writerCount, RandomGenerator random, RequestLog log) {
+    this.writerCount = writerCount;
     this.driver = driver;
     this.random = random;
     table =
@@ -58,14 +62,19 @@ final class CheckpointWriters {
         stopSignal, Duration.ofNanos(scheduledNanos - DriverClock.readNanos())));
   }
 
+  boolean hasFinishedAllLoads() {
+    return commits.getFinishedCount() == sentLoadCount.get();
+  }
+
   private List<Load> generateLoads() {
     return Stream.generate(
             () -> driver.getLoadGenerator().generateLoad(random, table, ROWS_PER_WRITER))
-        .limit(WRITER_COUNT)
+        .limit(writerCount)
         .toList();
   }
 
   private void sendCheckpoint(List<Load> loads, long scheduledNanos) {
+    sentLoadCount.addAndGet(loads.size());
     CompletableFuture<Boolean> allPrecommitted = CompletableFuture.completedFuture(true);
     for (Load load : loads) {
       allPrecommitted =

@@ -55,6 +55,7 @@ public final class Traffic {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final long startNanos = DriverClock.readNanos();
   private final AtomicLong sentLoadCount = new AtomicLong();
+  private Optional<CheckpointWriters> checkpointWriters = Optional.empty();
   private long endNanos = Long.MAX_VALUE;
   private volatile double loadRateFactor = 1;
 
@@ -132,8 +133,10 @@ public final class Traffic {
   }
 
   /** Starts the {@link CheckpointWriters}. */
-  public void startCheckpoints() {
-    CheckpointWriters writers = new CheckpointWriters(driver, seeds.split(), neighbors);
+  public void startCheckpoints(int writerCount) {
+    CheckpointWriters writers =
+        new CheckpointWriters(driver, writerCount, seeds.split(), neighbors);
+    checkpointWriters = Optional.of(writers);
     startGenerator("checkpoint-writers", () -> writers.sendCheckpoints(stopSignal));
   }
 
@@ -151,7 +154,9 @@ public final class Traffic {
     Polling.requireWithin(
         timeout,
         "all loads to become visible",
-        () -> loads.getFinishedCount() == sentLoadCount.get());
+        () ->
+            loads.getFinishedCount() == sentLoadCount.get()
+                && checkpointWriters.map(CheckpointWriters::hasFinishedAllLoads).orElse(true));
   }
 
   private void stopGenerators() {

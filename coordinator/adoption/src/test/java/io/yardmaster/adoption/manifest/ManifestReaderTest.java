@@ -132,6 +132,8 @@ class ManifestReaderTest {
           "visible_version":4, | "visible_version":11, | expected 1 to 10
           "buckets":[1]        | "buckets":[2]         | Invalid buckets=[2]
           "version":42         | "version":42,"buckets":[0] | Invalid buckets=[0]
+          "txn_id":802,        | "txn_id":802,"rows":"AAAA", | Cannot parse the rows of txn_id=802
+          "txn_id":802,        | "txn_id":802,"rows":"EAE=", | must list the partitions of its rows
           """)
   void namesTheCauseOfInvalidTabletVersions(
       String target, String replacement, String expectedMessage) {

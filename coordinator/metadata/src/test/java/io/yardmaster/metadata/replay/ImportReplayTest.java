@@ -12,6 +12,7 @@ import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ExportedLabels;
+import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -90,6 +91,26 @@ class ImportReplayTest extends ReplayTestBase {
     assertThat(getHistory(image).streamLabels(databaseId, ""))
         .extracting(LabelStatus::getState)
         .containsExactly(TransactionState.COMMITTED, TransactionState.VISIBLE);
+  }
+
+  @Test
+  void importedLoadBecomesVisibleWithItsSharedTransaction() throws IOException {
+    raiseFeatureLevel(FeatureLevel.HIGHEST);
+    ImageEntry.Builder entry =
+        ImageEntry.newBuilder()
+            .setTransaction(exportedImage.unfinishedTransactions().get(committedTxnId));
+    entry.getTransactionBuilder().addPrecommitTxnIds(77);
+    ByteString.Output lastChunk = ByteString.newOutput();
+    entry.build().writeDelimitedTo(lastChunk);
+    chunks = List.of(ByteString.copyFrom(chunks), lastChunk.toByteString());
+    importLabel("shared", 77);
+    importChunks();
+    finishImport();
+
+    assertThat(getHistory(image).getTransaction(77).getState())
+        .isEqualTo(TransactionState.COMMITTED);
+    markVisible(committedTxnId, Long.MAX_VALUE);
+    assertThat(getHistory(image).getTransaction(77).getState()).isEqualTo(TransactionState.VISIBLE);
   }
 
   @Test

@@ -36,6 +36,10 @@ record ClusterGauges(ClusterContext cluster) {
         "Age of the oldest committed transaction that is not visible",
         this::computeOldestUnpublishedSeconds);
     addGauge(
+        "journaled.precommit.bytes",
+        "Rows of pre-committed loads that the journal holds",
+        () -> getImage().cluster().getJournaledPrecommitBytes());
+    addGauge(
         "repair.pending.tablets",
         "Tablets that wait for a check or are being repaired",
         () -> getRepair().getPendingTabletCount());

@@ -35,7 +35,7 @@ final class ClientHistory {
     final boolean twoPhase;
     private final List<Attempt> attempts = new ArrayList<>();
     private final long startNanos;
-    private boolean commitRequested;
+    private int unrefusedCommitCount;
     private boolean abortRequested;
     private long visibleSince = NEVER;
     private @Nullable Attempt effectiveAttempt;
@@ -44,7 +44,7 @@ final class ClientHistory {
       this.startNanos = startNanos;
       this.label = label;
       this.twoPhase = twoPhase;
-      commitRequested = !twoPhase;
+      unrefusedCommitCount = twoPhase ? 0 : 1;
     }
   }
 
@@ -111,8 +111,13 @@ final class ClientHistory {
   }
 
   void recordSecondPhase(LabeledLoad load, boolean commit) {
-    load.commitRequested |= commit;
+    load.unrefusedCommitCount += commit ? 1 : 0;
     load.abortRequested |= !commit;
+  }
+
+  /** The client was told that its commit left the load pre-committed. */
+  void recordCommitRefusal(LabeledLoad load) {
+    load.unrefusedCommitCount--;
   }
 
   /** A pre-commit that a client was told about ends only by request or by its timeout. */
@@ -145,9 +150,9 @@ final class ClientHistory {
         attempt);
     scheduler.checkRule(!attempt.refused, Rule.S5, "%s was refused and took effect", attempt);
     scheduler.checkRule(
-        attempt.load.commitRequested,
+        attempt.load.unrefusedCommitCount > 0,
         Rule.PROMISE_3,
-        "%s took effect before its second phase",
+        "%s took effect without a second phase, or by a refused one",
         attempt);
     attempt.load.effectiveAttempt = attempt;
   }

@@ -233,6 +233,8 @@ record LoadClient(
             history.recordVisibility(load);
           } else if (result.state() == TransactionState.ABORTED) {
             history.checkPrecommitAbort(load, precommitTimeout);
+          } else if (result.state() == TransactionState.PRECOMMITTED) {
+            history.recordCommitRefusal(load);
           }
           callback.accept(result);
         },

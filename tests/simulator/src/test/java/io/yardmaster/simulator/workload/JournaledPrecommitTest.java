@@ -3,7 +3,11 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
+import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +74,24 @@ class JournaledPrecommitTest extends ScriptedFixture {
     assertRowCount(2);
     assertThat(getResult(refused).state()).isEqualTo(TransactionState.PRECOMMITTED);
     assertThat(getResult(waiting).state()).isEqualTo(TransactionState.VISIBLE);
+  }
+
+  @Test
+  void reportsAbortWhenAnotherLoadHasTakenTheLabel() {
+    long txnId = precommitRow();
+    LoadResult otherLoad =
+        new LoadResult(txnId + 1, TransactionState.VISIBLE, /* duplicate= */ true);
+
+    CompletableFuture<TransactionStatus> commit =
+        new SecondPhaseCommitter(
+                getServices().loads().getTransactionContext(),
+                _ -> CompletableFuture.completedFuture(otherLoad),
+                scheduler.getRandom())
+            .commitTransaction(txnId);
+    getResult(
+        getServices().context().master().abort(Abort.newBuilder().setTxnId(txnId).build(), STEP));
+
+    assertThat(getResult(commit).getState()).isEqualTo(TransactionState.ABORTED);
   }
 
   @ParameterizedTest
