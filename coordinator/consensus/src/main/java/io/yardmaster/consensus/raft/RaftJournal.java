@@ -317,7 +317,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
 
   private CompletableFuture<Void> startReadIndex() {
     return metrics.timeReadIndex(
-        () -> callRunningJournal(journal -> journal.getMember().startReadIndex()));
+        () -> callRunningJournal(journal -> journal.getReadIndexRounds().startRound()));
   }
 
   private <T> CompletableFuture<T> callRunningJournal(

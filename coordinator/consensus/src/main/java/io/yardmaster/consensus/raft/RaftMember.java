@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.BytesUtil;
 import io.yardmaster.common.ErrorCode;
@@ -67,11 +68,12 @@ record RaftMember(NodeImpl node) {
   }
 
   /** Starts one ReadIndex round, which completes once its index is applied here. */
-  CompletableFuture<Void> startReadIndex() {
+  CompletableFuture<Void> startReadIndex(ReadOnlyOption option) {
     long noTimeout = -1;
     return startOperation(
         done ->
             node.readIndex(
+                option,
                 BytesUtil.EMPTY_BYTES,
                 new ReadIndexClosure(noTimeout) {
                   @Override

@@ -54,6 +54,7 @@ final class RunningJournal implements AutoCloseable {
   private final DurableState state;
   private final NodeImpl node;
   private final RaftMember member;
+  private final ReadIndexRounds readIndexRounds;
   private final SnapshotManager snapshots;
   private final StallMonitor stalls = new StallMonitor(Ticker.systemTicker());
   private final PreVoteArbiter preVoteArbiter = new PreVoteArbiter(Ticker.systemTicker());
@@ -82,6 +83,7 @@ final class RunningJournal implements AutoCloseable {
             GROUP_ID,
             MemberRecords.toPeerId(context.ownAddress(), state.getMember().getPeerIndex()));
     member = new RaftMember(node);
+    readIndexRounds = new ReadIndexRounds(member, state, leadership);
     snapshots =
         new SnapshotManager(
             settings,
@@ -115,6 +117,10 @@ final class RunningJournal implements AutoCloseable {
 
   RaftMember getMember() {
     return member;
+  }
+
+  ReadIndexRounds getReadIndexRounds() {
+    return readIndexRounds;
   }
 
   MembershipManager getMembershipManager() {
