@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,11 +64,9 @@ final class RaftRequestSender {
     Invocation invocation =
         new Invocation(address, Comparators.max(timeout, MIN_TIMEOUT), callback);
     switch (message) {
-      case AppendEntriesRequest request -> {
-        // A probe has no entries either, but has empty data, and must stay in order.
-        boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
-        invocation.send(heartbeat ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
-      }
+      case AppendEntriesRequest request ->
+          invocation.send(
+              isHeartbeat(request) ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
       case RequestVoteRequest _ when state.isRecovering() ->
           invocation.fail(
               new YardmasterException(
@@ -150,11 +150,36 @@ final class RaftRequestSender {
     }
   }
 
-  /** One call. The callback runs on its own executor, because the library sends under its locks. */
+  /**
+   * Returns whether the library handles {@code response} without the disk. A rejection can make it
+   * store a term, and after entries that were already committed it may read more from the log.
+   */
+  private static boolean isHandledInMemory(Message request, Message response) {
+    return switch (response) {
+      case ReadIndexResponse read -> read.getSuccess();
+      case AppendEntriesResponse result when request instanceof AppendEntriesRequest append ->
+          result.getSuccess()
+              && (isHeartbeat(append)
+                  || (append.getEntriesCount() > 0
+                      && append.getPrevLogIndex() >= append.getCommittedIndex()));
+      default -> false;
+    };
+  }
+
+  /** A probe has no entries either, but has empty data, and must stay in order. */
+  private static boolean isHeartbeat(AppendEntriesRequest request) {
+    return request.getEntriesCount() == 0 && !request.hasData();
+  }
+
+  /**
+   * One call. The callback runs on the I/O thread if it is short, which saves each commit and read
+   * barrier a wake-up. It never runs within {@link #send}, which the library calls under its locks.
+   */
   private final class Invocation {
     private final String address;
     private final Duration timeout;
     private final InvokeCallback callback;
+    private volatile boolean sent;
 
     Invocation(String address, Duration timeout, InvokeCallback callback) {
       this.address = address;
@@ -165,38 +190,49 @@ final class RaftRequestSender {
     /** Returns a future that completes after the callback has run. */
     @CanIgnoreReturnValue
     <Q extends Message> CompletableFuture<?> send(RaftMethod<Q> method, Q request) {
-      return client
-          .call(address, method.rpcMethod(), request, timeout)
-          .whenCompleteAsync(
-              (reply, failure) -> {
-                logReachability(address, failure);
-                if (failure == null) {
-                  handleReply(method, request, reply);
-                } else {
-                  callback.complete(null, failure);
-                }
-              },
-              callback.executor());
+      CompletableFuture<?> delivery =
+          client
+              .call(address, method.rpcMethod(), request, timeout)
+              .handle(
+                  (reply, failure) -> {
+                    logReachability(address, failure);
+                    return failure == null ? handleReply(method, request, reply) : fail(failure);
+                  })
+              .thenCompose(future -> future);
+      sent = true;
+      return delivery;
     }
 
-    void fail(Throwable failure) {
-      CompletableFuture.failedFuture(failure)
-          .whenCompleteAsync(callback::complete, callback.executor());
+    @CanIgnoreReturnValue
+    CompletableFuture<Void> fail(
+        Throwable failure) { // Unlike runAsync, this does not throw if the executor has shut down.
+      return CompletableFuture.allOf()
+          .thenRunAsync(() -> callback.complete(null, failure), callback.executor());
     }
 
-    private void handleReply(RaftMethod<?> method, Message request, RaftReply reply) {
-      Message response;
+    private CompletableFuture<Void> handleReply(
+        RaftMethod<?> method, Message request, RaftReply reply) {
       try {
-        response = method.decodeResponse(reply);
+        Message response = method.decodeResponse(reply);
+        Executor executor =
+            sent && isHandledInMemory(request, response) ? Runnable::run : callback.executor();
+        return CompletableFuture.runAsync(
+            () -> deliverResponse(request, response, reply.getStableTerm()), executor);
+      } catch (InvalidProtocolBufferException e) {
+        return fail(e);
+      }
+    }
+
+    private void deliverResponse(Message request, Message response, long stableTerm) {
+      try {
         if (request instanceof ReadIndexRequest read
             && response instanceof ReadIndexResponse result
             && result.getSuccess()) {
-          commitReadIndex(read, result.getIndex(), reply.getStableTerm());
-        } else if (request instanceof AppendEntriesRequest heartbeat
-            && method.equals(RaftMethod.HEARTBEAT)) {
-          snapshots.getFollowerPositions().recordPosition(address, heartbeat.getPrevLogIndex());
+          commitReadIndex(read, result.getIndex(), stableTerm);
+        } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
+          snapshots.getFollowerPositions().recordPosition(address, append.getPrevLogIndex());
         }
-      } catch (InvalidProtocolBufferException | RuntimeException e) {
+      } catch (RuntimeException e) {
         callback.complete(null, e);
         return;
       }
