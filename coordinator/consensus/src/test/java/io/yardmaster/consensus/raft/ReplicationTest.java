@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,38 @@ class ReplicationTest extends JournalFixture {
     healNetwork();
     assertNothingLost();
     assertThat(oldLeader.readLines().join()).doesNotContain("uncommitted");
+  }
+
+  /** The reader is a follower among five voters, or an observer of three. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void memberThatReachesOnlyTheLeaderServesNoReadWithoutMajority(int voterCount) {
+    startCluster(voterCount);
+    if (voterCount == 3) {
+      startNewMember(MemberRole.OBSERVER);
+    }
+    appendLines(1);
+    assertNothingLost();
+    TestMember leader = waitForLeader();
+    List<TestMember> others = new ArrayList<>(listOthers(leader));
+    TestMember reader = others.removeLast();
+
+    others.forEach(this::isolateMember);
+
+    assertThat(tryReadLines(reader)).isEmpty();
+  }
+
+  @Test
+  void followerAmongThreeVotersReadsWithoutHeartbeats() {
+    TestMember leader = startCluster(3);
+    appendLines(1);
+    assertNothingLost();
+    List<TestMember> followers = listOthers(leader);
+
+    isolateMember(followers.getLast());
+    leader.blockCallsTo(followers.getFirst());
+
+    assertLinesContain(followers.getFirst().readLines().join(), acknowledgedLines);
   }
 
   /** F7. */
