@@ -109,6 +109,8 @@ final class RaftRequestSender {
                   follower.getPeerId().equals(request.getPeerId()),
                   "peerId=%s is not running",
                   request.getPeerId());
+              // The follower may not have answered a heartbeat yet.
+              snapshots.getFollowerPositions().recordPosition(invocation.address, 0);
               snapshots.verifySnapshot(request.getMeta().getLastIncludedIndex());
               logger.info(
                   "Sending the snapshot at index={} to {}",
