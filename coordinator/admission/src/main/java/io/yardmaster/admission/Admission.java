@@ -32,6 +32,7 @@ public final class Admission {
   private final EventLoop clock;
   private final MeterRegistry registry;
   private final Map<MemoryShare, Budget> memory;
+  private final SpillSpace spillSpace;
   private final Map<ResourceGroup, AdmissionQueue> queues = new EnumMap<>(ResourceGroup.class);
 
   /** Divides the heap of this process. {@code clock} runs only timers. */
@@ -44,6 +45,7 @@ public final class Admission {
     this.clock = clock;
     this.registry = registry;
     this.memory = MemoryTree.createBudgets(settings, heapBytes, registry);
+    this.spillSpace = new SpillSpace(settings, registry);
     for (ResourceGroup group : ResourceGroup.values()) {
       queues.put(
           group,
@@ -53,6 +55,10 @@ public final class Admission {
 
   public Budget getMemory(MemoryShare share) {
     return requireNonNull(memory.get(share));
+  }
+
+  public SpillSpace getSpillSpace() {
+    return spillSpace;
   }
 
   public AdmissionQueue getQueue(ResourceGroup group) {

@@ -1,6 +1,7 @@
 package io.yardmaster.admission;
 
 import io.yardmaster.common.Setting;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,6 +18,17 @@ public final class AdmissionSettings {
           30,
           1,
           "The share of the heap that all running queries together may use on this coordinator. One query may use two thirds of that.");
+  public static final Setting<Path> SPILL_DIRECTORY =
+      new Setting<>(
+          "query_spill_directory",
+          "spill",
+          "Where sorts, windows and aggregates keep the rows that do not fit in memory. A relative path is below data_directory.",
+          Path::of);
+  public static final Setting<Long> MAX_SPILL_BYTES =
+      Setting.ofBytes(
+          "query_max_spill_bytes",
+          "16GiB",
+          "The most that all queries together keep in query_spill_directory. They also leave 1 GiB of its disk free.");
   public static final Setting<Long> RESULT_CACHE_BYTES =
       Setting.ofBytes(
           "query_result_cache_bytes",
@@ -71,6 +83,8 @@ public final class AdmissionSettings {
       List.of(
           MAX_LOAD_MEMORY,
           QUERY_MEMORY_PERCENT,
+          SPILL_DIRECTORY,
+          MAX_SPILL_BYTES,
           RESULT_CACHE_BYTES,
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,

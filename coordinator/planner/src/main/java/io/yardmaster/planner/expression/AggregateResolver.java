@@ -176,7 +176,7 @@ public final class AggregateResolver {
             convertValue(separator, Types.STRING), "The separator of group_concat"));
   }
 
-  /** The result is exact, so the compression argument of percentile_approx has no effect. */
+  /** The compression argument of percentile_approx has no effect. */
   private Expr resolvePercentile() {
     checkArgumentCount(2, call.name().equals("percentile_approx") ? 3 : 2);
     String description = "The fraction of " + call.name();
@@ -190,8 +190,9 @@ public final class AggregateResolver {
   }
 
   private Expr addPercentile(Expr value, double fraction) {
-    return addAggregate(
-        Kind.PERCENTILE, convertValue(value, Types.DOUBLE), createConstant(fraction));
+    Kind kind =
+        call.name().equals("percentile_approx") ? Kind.APPROXIMATE_PERCENTILE : Kind.PERCENTILE;
+    return addAggregate(kind, convertValue(value, Types.DOUBLE), createConstant(fraction));
   }
 
   private Expr addAggregate(Kind kind, Expr... operands) {

@@ -31,6 +31,8 @@ public record AggregateCall(
      * to 1 and the same in every row.
      */
     PERCENTILE,
+    /** Like PERCENTILE, but estimated in bounded memory if a group has many values. */
+    APPROXIMATE_PERCENTILE,
     /** (DOUBLE value) to DOUBLE: the sum of the squared differences from the mean. */
     SQUARED_DEVIATIONS
   }

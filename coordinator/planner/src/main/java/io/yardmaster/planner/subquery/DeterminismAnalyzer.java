@@ -239,6 +239,7 @@ final class DeterminismAnalyzer {
           call.getType().equals(Types.DOUBLE)
               ? Optional.of("a floating-point sum, average or variance")
               : Optional.empty();
+      case APPROXIMATE_PERCENTILE -> Optional.of("percentile_approx");
       case MIN_BY, MAX_BY -> Optional.of(call.kind() + ", whose key can have ties");
       case GROUP_CONCAT ->
           getExpressions(call.orderBy()).contains(call.arguments().getFirst())

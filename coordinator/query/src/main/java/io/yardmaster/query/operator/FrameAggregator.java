@@ -1,117 +1,98 @@
 package io.yardmaster.query.operator;
 
-import static java.util.Objects.requireNonNull;
-
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.planner.plan.AggregateCall;
-import io.yardmaster.planner.plan.LogicalPlan;
-import io.yardmaster.protocol.DataType;
+import io.yardmaster.planner.plan.WindowCall;
 import io.yardmaster.query.plan.SplitAggregate;
+import io.yardmaster.query.spill.RowStore;
+import io.yardmaster.query.spill.Workspace;
 import io.yardmaster.sql.tree.WindowDefinition.Frame;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregate over the frame of every row.
  *
- * <p>Where partial results can be merged, they form a segment tree, and a frame of any width merges
- * O(log n) of its entries. DISTINCT calls, GROUP_CONCAT and PERCENTILE read each frame's rows. In
- * both cases, consecutive rows with the same frame share one result.
+ * <p>Where partial results can be merged, they come from a {@link SegmentTree}. Other calls read
+ * each frame's rows. In both cases, consecutive rows with the same frame share one result.
  */
-final class FrameAggregator {
-  private static final int FAN_OUT = 4;
-
+final class FrameAggregator implements WindowFunction {
   private final AggregateCall call;
-  private final List<DataType> inputTypes;
-  private final LongConsumer resultBytesListener;
+  private final Frame frame;
+  private final WindowRows rows;
+  private final Workspace workspace;
+  private final Workspace.Allocation resultMemory;
+  private final @Nullable SegmentTree tree;
+  private int previousStart;
+  private int previousEnd;
 
-  /** The index of the first entry of each level of the tree. Level 0 has one entry for each row. */
-  private final IntList levelStarts = new IntArrayList(IntList.of(0));
+  /** The results of the latest block's distinct frames, after that of the frame before them. */
+  private Vector results;
 
-  FrameAggregator(AggregateCall call, List<DataType> inputTypes, LongConsumer resultBytesListener) {
-    this.call = call;
-    this.inputTypes = inputTypes;
-    this.resultBytesListener = resultBytesListener;
+  FrameAggregator(
+      WindowCall.Aggregation aggregation, WindowRows rows, Workspace workspace, long bufferBytes) {
+    this.call = aggregation.call();
+    this.frame = aggregation.frame();
+    this.rows = rows;
+    this.workspace = workspace;
+    this.resultMemory = workspace.createAllocation();
+    this.results = Vector.of(call.type(), new @Nullable Object[] {null});
+    this.tree =
+        call.distinct() || !SplitAggregate.isSupportedByNodes(List.of(call))
+            ? null
+            : new SegmentTree(call, rows.getStore(), workspace, bufferBytes);
   }
 
-  Vector aggregateFrames(WindowRows rows, Frame frame) {
+  @Override
+  public Vector computeBlock() {
     GroupSequence frames =
-        call.distinct() || !SplitAggregate.isSupportedByNodes(List.of(call))
-            ? new GroupSequence(rows.getBatch(), inputTypes, List.of(call), resultBytesListener)
-            : buildTree(rows.getBatch());
-    int[] resultIndexes = new int[rows.getBatch().getRowCount()];
-    int previousStart = 0;
-    int previousEnd = 0;
-    for (int row = 0; row < resultIndexes.length; row++) {
-      int start = rows.getFrameStart(row, frame);
-      int end = rows.getFrameEnd(row, frame);
-      if (start < end && (start != previousStart || end != previousEnd)) {
-        addEntries(frames, 0, start, end);
-        frames.endGroup();
-      }
-      resultIndexes[row] = start < end ? frames.getGroupCount() - 1 : -1;
-      previousStart = start;
-      previousEnd = end;
-    }
-    Vector results = frames.finish().getColumn(0);
+        tree == null
+            ? new GroupSequence(rows.getStore(), List.of(call), workspace)
+            : tree.createSequence();
+    int[] resultIndexes = rows.mapBlockRows(row -> addFrame(frames, row));
+    Vector newResults = frames.finish().getColumn(0);
+    resultMemory.resize(2 * newResults.getRetainedBytes());
+    VectorBuilder allResults = new VectorBuilder(call.type(), 1 + newResults.size());
+    allResults.appendFrom(results, results.size() - 1);
+    allResults.appendAll(newResults);
+    results = allResults.build();
     if (call.kind() == AggregateCall.Kind.COUNT) {
       return Vector.wrap(
           call.type(),
           Arrays.stream(resultIndexes)
-              .mapToLong(index -> index < 0 ? 0 : results.getLong(index))
+              .mapToLong(index -> index == RowStore.NO_ROW ? 0 : results.getLong(index))
               .toArray());
     }
     return results.selectOrNull(resultIndexes, resultIndexes.length);
   }
 
-  /** Returns a sequence that merges entries of the tree. */
-  private GroupSequence buildTree(Batch rows) {
-    SplitAggregate split =
-        SplitAggregate.split(
-            new LogicalPlan.Aggregate(
-                new LogicalPlan.Values(inputTypes, List.of()), List.of(), List.of(call), 1));
-    List<DataType> stateTypes = split.partial().types();
-    List<AggregateCall> levelCalls =
-        requireNonNull(SplitAggregate.combineDisjointResults(split.partial())).calls();
-    BatchBuilder entries = new BatchBuilder(stateTypes);
-    Batch level = aggregateRuns(rows, inputTypes, split.partial().calls(), 1);
-    entries.appendAll(level);
-    while (level.getRowCount() >= 2 * FAN_OUT) {
-      level = aggregateRuns(level, stateTypes, levelCalls, FAN_OUT);
-      levelStarts.add(entries.getRowCount());
-      entries.appendAll(level);
+  @Override
+  public void release() {
+    resultMemory.resize(0);
+    if (tree != null) {
+      tree.release();
     }
-    return new GroupSequence(
-        entries.build(), stateTypes, split.merge().calls(), resultBytesListener);
   }
 
-  /** Aggregates each complete run of {@code runLength} rows. */
-  private Batch aggregateRuns(
-      Batch rows, List<DataType> types, List<AggregateCall> calls, int runLength) {
-    GroupSequence runs = new GroupSequence(rows, types, calls, resultBytesListener);
-    for (int start = 0; start + runLength <= rows.getRowCount(); start += runLength) {
-      runs.addRows(start, start + runLength);
-      runs.endGroup();
+  /** Returns the index that the result for {@code row} will have in {@link #results}. */
+  private int addFrame(GroupSequence frames, int row) {
+    int start = rows.getFrameStart(row, frame);
+    int end = rows.getFrameEnd(row, frame);
+    if (start >= end) {
+      return RowStore.NO_ROW;
     }
-    return runs.finish();
-  }
-
-  /** Adds the ends of the range from {@code level}, and its middle from the levels above. */
-  private void addEntries(GroupSequence frames, int level, int start, int end) {
-    int base = levelStarts.getInt(level);
-    int parentStart = Math.ceilDiv(start, FAN_OUT);
-    int parentEnd = end / FAN_OUT;
-    if (level + 1 == levelStarts.size() || parentStart >= parentEnd) {
-      frames.addRows(base + start, base + end);
-      return;
+    if (start != previousStart || end != previousEnd) {
+      if (tree == null) {
+        frames.addRows(start, end);
+      } else {
+        tree.addRange(frames, start, end);
+      }
+      frames.endGroup();
+      previousStart = start;
+      previousEnd = end;
     }
-    frames.addRows(base + start, base + parentStart * FAN_OUT);
-    addEntries(frames, level + 1, parentStart, parentEnd);
-    frames.addRows(base + parentEnd * FAN_OUT, base + end);
+    return frames.getGroupCount();
   }
 }

@@ -2,31 +2,66 @@ package io.yardmaster.query.operator;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import io.yardmaster.admission.SpillFile;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCompiler;
-import io.yardmaster.engine.operator.BlockingOperator;
 import io.yardmaster.engine.operator.FilterOperator;
+import io.yardmaster.engine.operator.LimitOperator;
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.ProjectOperator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.OperatorFactory;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.spill.ExternalSorter;
+import io.yardmaster.query.spill.Workspace;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators that run on the coordinator. */
 public final class LocalOperatorFactory {
+  /** Up to this LIMIT, a sort discards rows as it reads them, and does not spill. */
+  private static final long MAX_TOP_ROW_COUNT = 10_000;
+
   private final ExpressionCompiler compiler;
   private final Runnable cancellationCheck;
+  private final Supplier<SpillFile> spillFiles;
+  private final long bufferBytes;
 
-  /** {@code cancellationCheck} runs during long computations, and throws to stop them. */
+  /** Creates a factory whose operators never spill. */
   public LocalOperatorFactory(ExpressionCompiler compiler, Runnable cancellationCheck) {
+    this(
+        compiler,
+        cancellationCheck,
+        () -> {
+          throw new IllegalStateException("An unlimited buffer cannot spill");
+        },
+        Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates a factory for one query.
+   *
+   * @param cancellationCheck runs during long computations, and throws to stop them
+   * @param bufferBytes see {@link Workspace#getBufferBytes}
+   */
+  public LocalOperatorFactory(
+      ExpressionCompiler compiler,
+      Runnable cancellationCheck,
+      Supplier<SpillFile> spillFiles,
+      long bufferBytes) {
     this.compiler = compiler;
     this.cancellationCheck = cancellationCheck;
+    this.spillFiles = spillFiles;
+    this.bufferBytes = bufferBytes;
   }
 
   /** Returns the root of {@code plan} as an operator over {@code inputs}. */
@@ -43,8 +78,7 @@ public final class LocalOperatorFactory {
               compiler.compileFilter(filter.predicate(), inputs.getFirst().getTypes()));
       case LogicalPlan.Project project ->
           new ProjectOperator(inputs.getFirst(), project.expressions(), compiler);
-      case LogicalPlan.Sort sort ->
-          OperatorFactory.createSort(PlanNodes.encodeSort(sort), inputs.getFirst(), memory);
+      case LogicalPlan.Sort sort -> createSort(sort, inputs.getFirst(), memory);
       case LogicalPlan.Join join ->
           OperatorFactory.createJoin(
               PlanNodes.encodeJoin(join),
@@ -54,15 +88,51 @@ public final class LocalOperatorFactory {
               compiler,
               cancellationCheck);
       case LogicalPlan.Aggregate aggregate ->
-          new BlockingOperator(
-              inputs.getFirst(),
-              Aggregators.createAggregator(
-                  inputs.getFirst().getTypes(), aggregate.groupColumns(), aggregate.calls()),
-              memory);
-      case LogicalPlan.Window window ->
-          new BlockingOperator(
-              inputs.getFirst(), new WindowCollector(window, memory, cancellationCheck), memory);
+          createAggregate(aggregate, inputs.getFirst(), createWorkspace(memory));
+      case LogicalPlan.Window window -> {
+        Workspace workspace = createWorkspace(memory);
+        yield new WorkspaceOperator(
+            inputs.getFirst(),
+            window.types(),
+            workspace,
+            batches -> new WindowEvaluation(window, batches, workspace));
+      }
     };
+  }
+
+  private static Operator createAggregate(
+      LogicalPlan.Aggregate aggregate, Operator input, Workspace workspace) {
+    List<DataType> inputTypes = input.getTypes();
+    List<DataType> types =
+        Types.concat(
+            Types.select(inputTypes, aggregate.groupColumns()),
+            Lists.transform(aggregate.calls(), AggregateCall::type));
+    return new WorkspaceOperator(
+        input,
+        types,
+        workspace,
+        batches -> new HybridAggregation(aggregate, inputTypes, batches, workspace));
+  }
+
+  private Operator createSort(LogicalPlan.Sort sort, Operator input, MemoryReservation memory) {
+    long limit = sort.limit().orElse(LimitOperator.NO_LIMIT);
+    if (sort.keys().isEmpty() || LongMath.saturatedAdd(sort.offset(), limit) <= MAX_TOP_ROW_COUNT) {
+      return OperatorFactory.createSort(PlanNodes.encodeSort(sort), input, memory);
+    }
+    Workspace workspace = createWorkspace(memory);
+    List<DataType> types = input.getTypes();
+    return new LimitOperator(
+        new WorkspaceOperator(
+            input,
+            types,
+            workspace,
+            batches -> ExternalSorter.sortBatches(batches, types, sort.keys(), workspace)),
+        sort.offset(),
+        limit);
+  }
+
+  private Workspace createWorkspace(MemoryReservation memory) {
+    return new Workspace(memory, bufferBytes, spillFiles, cancellationCheck);
   }
 
   private static Operator createValues(LogicalPlan.Values values) {

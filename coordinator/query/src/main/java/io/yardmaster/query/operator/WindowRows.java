@@ -5,82 +5,92 @@ import io.yardmaster.engine.operator.RowOrder;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.spill.RowStore;
 import io.yardmaster.sql.tree.WindowDefinition.Frame;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.IntUnaryOperator;
 
 /**
- * The input of a window, sorted by partition and order keys. <i>Peers</i> are the rows of a
- * partition with equal order keys. Every start is inclusive, and every end exclusive.
+ * Whole partitions of a window, sorted by partition and order keys, and a cursor over their
+ * <i>blocks</i> of consecutive rows. Rows are identified by their index in the store, and the
+ * getters take only rows of the current block. <i>Peers</i> are the rows of a partition with equal
+ * order keys. Every start is inclusive, and every end exclusive.
  */
 final class WindowRows {
-  /** The maximal runs of consecutive rows that are equal in some order. */
-  private static final class Runs {
-    final int[] runIndexes;
-    final IntList starts = new IntArrayList();
+  /** A maximal range of consecutive rows that are equal in some order, counted from 1. */
+  private record Run(int start, int end, int number) {}
 
-    Runs(Batch rows, RowOrder order) {
-      runIndexes = new int[rows.getRowCount()];
-      for (int row = 0; row < runIndexes.length; row++) {
-        if (row == 0 || order.compareRows(rows, row - 1, rows, row) != 0) {
-          starts.add(row);
-        }
-        runIndexes[row] = starts.size() - 1;
-      }
-      starts.add(runIndexes.length);
-    }
-
-    int getStart(int row) {
-      return starts.getInt(runIndexes[row]);
-    }
-
-    int getEnd(int row) {
-      return starts.getInt(runIndexes[row] + 1);
-    }
-  }
-
-  private final Batch batch;
+  private final RowStore store;
   private final List<PlanNode.Sort.Key> orderKeys;
-  private final Runs partitions;
-  private final Runs peers;
+  private final RowOrder partitionOrder;
+  private final RowOrder peerOrder;
+  private final List<Run> partitions = new ArrayList<>();
+  private final List<Run> peers = new ArrayList<>();
+  private Batch block = Batch.of(0);
+  private int blockStart;
 
-  WindowRows(Batch input, List<Integer> partitionColumns, List<PlanNode.Sort.Key> orderKeys) {
+  WindowRows(
+      RowStore store, List<PlanNode.Sort.Key> partitionKeys, List<PlanNode.Sort.Key> orderKeys) {
+    this.store = store;
     this.orderKeys = orderKeys;
-    List<PlanNode.Sort.Key> partitionKeys =
-        partitionColumns.stream()
-            .map(column -> PlanNode.Sort.Key.newBuilder().setColumn(column).build())
-            .toList();
-    RowOrder order =
-        new RowOrder(Stream.concat(partitionKeys.stream(), orderKeys.stream()).toList());
-    batch = input.selectRows(order.sortRows(input), input.getRowCount());
-    partitions = new Runs(batch, new RowOrder(partitionKeys));
-    peers = new Runs(batch, order);
+    this.partitionOrder = new RowOrder(partitionKeys);
+    this.peerOrder = new RowOrder(orderKeys);
   }
 
-  Batch getBatch() {
-    return batch;
+  /** Moves to the next block, or returns false after the last. */
+  boolean advanceBlock() {
+    int start = blockStart + block.getRowCount();
+    if (start == store.getRowCount()) {
+      return false;
+    }
+    RowStore.Page page = store.getPage(start);
+    int end = Math.min(page.getEnd(), start + Batch.TARGET_ROW_COUNT);
+    blockStart = start;
+    block = page.rows().slice(start - page.start(), end - page.start());
+    findRuns(start, end);
+    return true;
+  }
+
+  RowStore getStore() {
+    return store;
+  }
+
+  Batch getBlock() {
+    return block;
+  }
+
+  int getBlockStart() {
+    return blockStart;
+  }
+
+  /** Returns the result of {@code function} for each row of the block, computed in order. */
+  int[] mapBlockRows(IntUnaryOperator function) {
+    int[] results = new int[block.getRowCount()];
+    for (int index = 0; index < results.length; index++) {
+      results[index] = function.applyAsInt(blockStart + index);
+    }
+    return results;
   }
 
   int getPartitionStart(int row) {
-    return partitions.getStart(row);
+    return partitions.get(row - blockStart).start();
   }
 
   int getPartitionEnd(int row) {
-    return partitions.getEnd(row);
+    return partitions.get(row - blockStart).end();
   }
 
   int getPeerStart(int row) {
-    return peers.getStart(row);
+    return peers.get(row - blockStart).start();
   }
 
   int getPeerEnd(int row) {
-    return peers.getEnd(row);
+    return peers.get(row - blockStart).end();
   }
 
   int getDenseRank(int row) {
-    return peers.runIndexes[row] - peers.runIndexes[getPartitionStart(row)] + 1;
+    return peers.get(row - blockStart).number();
   }
 
   int getFrameStart(int row, Frame frame) {
@@ -92,6 +102,39 @@ final class WindowRows {
     return findFrameBound(row, frame.rows(), frame.upperOffset(), /* isEnd= */ true);
   }
 
+  private void findRuns(int start, int end) {
+    Run partition = start == 0 ? new Run(0, 0, 0) : partitions.getLast();
+    Run peer = start == 0 ? partition : peers.getLast();
+    partitions.clear();
+    peers.clear();
+    for (int row = start; row < end; row++) {
+      if (row == partition.end()) {
+        partition =
+            new Run(
+                row, findRunEnd(row, store.getRowCount(), partitionOrder), partition.number() + 1);
+      }
+      if (row == peer.end()) {
+        peer =
+            new Run(
+                row,
+                findRunEnd(row, partition.end(), peerOrder),
+                row == partition.start() ? 1 : peer.number() + 1);
+      }
+      partitions.add(partition);
+      peers.add(peer);
+    }
+  }
+
+  private int findRunEnd(int start, int limit, RowOrder order) {
+    for (int row = start + 1; row < limit; row++) {
+      RowStore.Page page = store.getPage(row);
+      if (order.compareRows(block, start - blockStart, page.rows(), row - page.start()) != 0) {
+        return row;
+      }
+    }
+    return limit;
+  }
+
   private int findFrameBound(int row, boolean countsRows, long offset, boolean isEnd) {
     if (countsRows || offset == Frame.UNBOUNDED_PRECEDING || offset == Frame.UNBOUNDED_FOLLOWING) {
       return Math.clamp(
@@ -99,7 +142,7 @@ final class WindowRows {
           getPartitionStart(row),
           getPartitionEnd(row));
     }
-    if (offset == 0 || batch.getColumn(orderKeys.getFirst().getColumn()).isNull(row)) {
+    if (offset == 0 || block.getColumn(orderKeys.getFirst().getColumn()).isNull(row - blockStart)) {
       return isEnd ? getPeerEnd(row) : getPeerStart(row);
     }
     int low = getPartitionStart(row);
@@ -122,12 +165,15 @@ final class WindowRows {
    */
   private long getKeyDistance(int row, int otherRow) {
     PlanNode.Sort.Key key = orderKeys.getFirst();
-    Vector values = batch.getColumn(key.getColumn());
-    if (values.isNull(otherRow)) {
+    RowStore.Page page = store.getPage(otherRow);
+    Vector otherValues = page.rows().getColumn(key.getColumn());
+    if (otherValues.isNull(otherRow - page.start())) {
       return key.getNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
+    long value = block.getColumn(key.getColumn()).getLong(row - blockStart);
+    long otherValue = otherValues.getLong(otherRow - page.start());
     return key.getDescending()
-        ? LongMath.saturatedSubtract(values.getLong(row), values.getLong(otherRow))
-        : LongMath.saturatedSubtract(values.getLong(otherRow), values.getLong(row));
+        ? LongMath.saturatedSubtract(value, otherValue)
+        : LongMath.saturatedSubtract(otherValue, value);
   }
 }

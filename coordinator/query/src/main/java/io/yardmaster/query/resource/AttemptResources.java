@@ -52,7 +52,12 @@ public final class AttemptResources {
     this.classifier =
         new ScanClassifier(plan, services.largeTabletCount(), services.largeRowCount());
     this.memory = services.memory().new Account(options);
-    this.operatorFactory = new LocalOperatorFactory(services.compiler(), control::checkRunning);
+    this.operatorFactory =
+        new LocalOperatorFactory(
+            services.compiler(),
+            control::checkRunning,
+            services.admission().getSpillSpace().new QueryFiles()::createFile,
+            memory.getBufferBytes());
   }
 
   public RequestControl getControl() {

@@ -32,6 +32,12 @@ public final class QueryMemory {
   /** About two pages from each node. */
   private static final long EXPECTED_EXPORT_BYTES = 8 << 20;
 
+  /** Larger sort buffers miss the CPU's caches more, and save little merging. */
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  /** A plan can fill several buffers at once, and each can overshoot by half. */
+  private static final int BUFFERS_PER_QUERY = 8;
+
   private final Budget queries;
   private final Budget unreadResults;
   private final FairShare<String> readers = new FairShare<>("user", /* multipleOfFreeAmount= */ 1);
@@ -61,6 +67,7 @@ public final class QueryMemory {
   final class Account {
     private final String user;
     private final MemoryPool pool;
+    private final long limitBytes;
     private final List<MemoryReservation> operatorReservations = new ArrayList<>();
     private final Reservation usage = new Reservation(queries);
     private @Nullable Reservation unreadResult;
@@ -69,10 +76,19 @@ public final class QueryMemory {
       user = options.user();
       // The last third keeps dashboards running beside one query that takes all it can.
       long maxBytes = queries.getLimit() / 3 * 2;
+      boolean hasOwnLimit = options.memoryLimitBytes() > 0 && options.memoryLimitBytes() < maxBytes;
+      limitBytes = hasOwnLimit ? options.memoryLimitBytes() : maxBytes;
       pool =
-          options.memoryLimitBytes() > 0 && options.memoryLimitBytes() < maxBytes
-              ? sharedPool.createChild("exec_mem_limit", options.memoryLimitBytes())
-              : sharedPool.createChild("the coordinator's maxQueryMemoryBytes", maxBytes);
+          sharedPool.createChild(
+              hasOwnLimit
+                  ? "exec_mem_limit"
+                  : "two thirds of query_memory_percent, maxQueryMemoryBytes",
+              limitBytes);
+    }
+
+    /** Returns how much an operator holds before it spills. */
+    long getBufferBytes() {
+      return Math.min(MAX_BUFFER_BYTES, limitBytes / BUFFERS_PER_QUERY);
     }
 
     MemoryReservation createReservation() {

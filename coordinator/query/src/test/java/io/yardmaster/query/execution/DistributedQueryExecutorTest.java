@@ -278,8 +278,7 @@ class DistributedQueryExecutorTest {
                     new LogicalPlan.Join(PlanNode.Join.Kind.INNER, left, right, List.of(), null, 1))
             .orElseThrow();
     LogicalPlan plan =
-        new LogicalPlan.Sort(
-            product, List.of(PlanNode.Sort.Key.getDefaultInstance()), 0, OptionalLong.empty());
+        new LogicalPlan.Join(PlanNode.Join.Kind.INNER, rows, product, List.of(), null, 1);
 
     assertFails(() -> limited.runQuery(plan), ErrorCode.MEMORY_LIMIT, "maxQueryMemoryBytes");
     limited.assertNothingLeaked();

@@ -20,7 +20,6 @@ import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -62,7 +61,7 @@ class QueryMemoryTest {
     QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), false, 2_000_000);
 
     assertThatThrownBy(
-            fixture.executor.execute(sortProduct(), warehouse.getImage(), options)::nextBatch)
+            fixture.executor.execute(holdProduct(), warehouse.getImage(), options)::nextBatch)
         .hasFieldOrPropertyWithValue("code", ErrorCode.MEMORY_LIMIT)
         .hasMessageContaining("exec_mem_limit=2000000");
     assertThat(fixture.getCount("yardmaster.query.restarts")).isZero();
@@ -106,15 +105,15 @@ class QueryMemoryTest {
   }
 
   @Test
-  void waitsForAClientToReadTheSortedRowsThatHoldTheMemory() {
+  void waitsForAClientToReadTheJoinedRowsThatHoldTheMemory() {
     warehouse.loadRandomRows(events, 50, new Random(1));
-    QueryResult unread = openResult(sortProduct(), "analyst");
+    QueryResult unread = openResult(holdProduct(), "analyst");
     assertThat(unread.nextBatch()).isNotNull();
 
-    assertThatThrownBy(() -> fixture.runQuery(sortProduct()))
+    assertThatThrownBy(() -> fixture.runQuery(holdProduct()))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     CompletableFuture<List<String>> waiting =
-        fixture.startReader(openResult(sortProduct(), "analyst"));
+        fixture.startReader(openResult(holdProduct(), "analyst"));
     unread.close();
 
     assertThat(fixture.awaitRows(waiting)).hasSize(50 * 50 * 50);
@@ -126,9 +125,9 @@ class QueryMemoryTest {
     return joinAllRows(joinAllRows(scanTable(events), scanTable(events)), scanTable(events));
   }
 
-  private LogicalPlan sortProduct() {
-    return new LogicalPlan.Sort(
-        createProduct(), List.of(PlanNode.Sort.Key.getDefaultInstance()), 0, OptionalLong.empty());
+  /** A join does not spill its right input. */
+  private LogicalPlan holdProduct() {
+    return joinAllRows(sumWeights(scanTable(events)), createProduct());
   }
 
   private static LogicalPlan joinAllRows(LogicalPlan left, LogicalPlan right) {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.DeferringEventLoop;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
@@ -50,7 +51,13 @@ public final class ExecutorFixture {
     this.warehouse = warehouse;
     nodes = new FakeStorageNodes(warehouse, eventLoop);
     deltas = new FakeDeltaSource(warehouse);
-    Admission admission = new Admission(settings, meterRegistry, new DeferringEventLoop(eventLoop));
+    Admission admission =
+        new Admission(
+            settings
+                .with(AdmissionSettings.SPILL_DIRECTORY, System.getProperty("java.io.tmpdir"))
+                .with(AdmissionSettings.MAX_SPILL_BYTES, "256MiB"),
+            meterRegistry,
+            new DeferringEventLoop(eventLoop));
     executor =
         new DistributedQueryExecutor(
             settings,

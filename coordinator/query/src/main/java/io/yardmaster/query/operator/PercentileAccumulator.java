@@ -1,0 +1,85 @@
+package io.yardmaster.query.operator;
+
+import io.yardmaster.engine.operator.Accumulator;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.engine.vector.VectorBuilder;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.query.spill.ExternalSorter;
+import io.yardmaster.query.spill.Workspace;
+import java.util.Arrays;
+import java.util.List;
+
+/** The exact percentile of any number of values. Its arguments are the value and the fraction. */
+final class PercentileAccumulator implements Accumulator {
+  private final GroupValues values;
+  private long[] valueCounts = {};
+  private double fraction;
+
+  PercentileAccumulator(Workspace workspace, long bufferBytes) {
+    values =
+        new GroupValues(
+            List.of(Types.DOUBLE),
+            ExternalSorter.createKeys(List.of(GroupValues.VALUE_COLUMN)),
+            workspace,
+            bufferBytes);
+  }
+
+  /**
+   * Returns the value at the fractional index {@code position}, given those on either side of it.
+   */
+  static double interpolateValue(double position, double lower, double upper) {
+    double weight = position - Math.floor(position);
+    return lower == upper ? lower : lower * (1 - weight) + upper * weight;
+  }
+
+  @Override
+  public DataType getResultType() {
+    return Types.DOUBLE;
+  }
+
+  @Override
+  public void growTo(int groupCapacity) {
+    valueCounts = Arrays.copyOf(valueCounts, groupCapacity);
+  }
+
+  @Override
+  public void addRows(int[] groups, Batch arguments) {
+    for (int row = 0; row < groups.length; row++) {
+      if (!arguments.getColumn(0).isNull(row)) {
+        valueCounts[groups[row]]++;
+        fraction = arguments.getColumn(1).getDouble(row);
+      }
+    }
+    values.addRows(groups, arguments.selectColumns(List.of(0)));
+  }
+
+  @Override
+  public Vector finish(int groupCount) {
+    VectorBuilder results = new VectorBuilder(Types.DOUBLE, groupCount);
+    for (int group = 0; group < groupCount; group++) {
+      results.appendObject(valueCounts[group] == 0 ? null : computePercentile(group));
+    }
+    return results.build();
+  }
+
+  /** The values reserve their own memory. */
+  @Override
+  public long getRetainedBytes() {
+    return (long) Long.BYTES * valueCounts.length;
+  }
+
+  private double computePercentile(int group) {
+    double position = fraction * (valueCounts[group] - 1);
+    long lowerIndex = (long) Math.floor(position);
+    long upperIndex = (long) Math.ceil(position);
+    double lower = 0;
+    double upper = 0;
+    for (long index = 0; values.advanceInGroup(group); index++) {
+      lower = index == lowerIndex ? values.getDouble() : lower;
+      upper = index == upperIndex ? values.getDouble() : upper;
+    }
+    return interpolateValue(position, lower, upper);
+  }
+}
