@@ -45,14 +45,10 @@ public final class MasterSettings {
           1,
           "Number of consecutive partitions after which a table uses the same nodes again. It bounds the nodes that a scan of many partitions calls.");
 
-  /**
-   * Saves the empty rowsets of small loads. Off until the fault tests cover it; see
-   * journal/tablet-counters.md.
-   */
   public static final Setting<Boolean> TABLET_VERSION_COUNTERS =
       Setting.ofBoolean(
           "tablet_version_counters",
-          false,
+          true,
           "Gives each tablet of a new partition its own version counter, so that a load writes only to the tablets that get rows. It needs feature level 2 and, on an adopted tier, a final cut-over.");
 
   public static final Setting<Integer> DISK_HIGH_WATERMARK_PERCENT =
