@@ -34,4 +34,17 @@ class TwoPhaseSchemaChangeTest {
     assertThat(database.executeSql("SELECT * FROM $db.renamed ORDER BY k"))
         .containsExactly("[1, 11, default]", "[2, 22, updated]");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void commitsRemainingRowsAfterPartitionIsDroppedWithForce(int repeatCount) {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT) UNIQUE KEY(k) PARTITION BY LIST(k) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2)) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    database.loadRows("t", "1\n2\n".repeat(repeatCount), "two_phase_commit:true", "label:both");
+
+    database.executeSql("ALTER TABLE $db.t DROP PARTITION p1 FORCE");
+    database.commitLabel("both");
+
+    assertThat(database.executeSql("SELECT k FROM $db.t")).containsExactly("[2]");
+  }
 }
