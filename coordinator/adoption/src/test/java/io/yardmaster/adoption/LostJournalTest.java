@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +37,8 @@ class LostJournalTest {
   private static final int CLIENT_COUNT = 6;
   private static final int PARTITION_COUNT = 3;
   private static final int ROWS_PER_LOAD = 12;
+  private static final String ADD_LATE_PARTITION =
+      "ALTER TABLE freight.events ADD PARTITION late VALUES [('2'), ('3'))";
 
   private final AtomicLong nextLoadNumber = new AtomicLong();
   private final Set<Long> acknowledgedLoads = ConcurrentHashMap.newKeySet();
@@ -58,9 +61,7 @@ class LostJournalTest {
         """);
     assertStatus(fixture.loadRows("events", "before-backup", List.of()), "Success");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
-    fixture
-        .getClient()
-        .executeSql("ALTER TABLE freight.events ADD PARTITION late VALUES [('2'), ('3'))");
+    fixture.getClient().executeSql(ADD_LATE_PARTITION);
   }
 
   @AfterEach
@@ -70,6 +71,12 @@ class LostJournalTest {
 
   @Test
   void recoversFromTheSurvivingCoordinator() {
+    // Each load then spans both layouts of version counters.
+    Stream.of(
+            "ALTER SYSTEM FINALIZE CUTOVER",
+            "ALTER TABLE freight.events DROP PARTITION late",
+            ADD_LATE_PARTITION)
+        .forEach(fixture.getClient()::executeSql);
     loseMajorityUnderLoad(
         () -> fixture.runCommand("export --allow-stale --output " + manifestFile).requireSuccess());
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();

@@ -37,8 +37,8 @@ import org.junit.jupiter.api.TestInstance;
 
 /**
  * Recovers partitions with a version counter for each tablet from an outdated export. Only a txn_id
- * connects the tablets of a load there. The test pre-commits loads, and then publishes them in the
- * place of a master that crashed.
+ * connects the tablets of a load there. The test pre-commits loads, and then publishes them as a
+ * master would have before its crash.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TabletCounterRecoveryTest {
@@ -133,6 +133,24 @@ class TabletCounterRecoveryTest {
 
     assertThat(versionsByPartition.get("early")).hasSize(1);
     assertThat(versionsByPartition.get("late")).containsOnly("1", "2");
+  }
+
+  @Test
+  void replacesTabletsThatDivergedOnANodeThatTheAdoptionDidNotReach() throws IOException {
+    createTable("diverged");
+    exportManifest();
+    StagedLoad unlisted = stageLoad("diverged", ROWS_PER_LOAD, /* isExpected= */ false);
+    fixture.replaceCoordinators();
+    publishLoad(unlisted, 3, List.of(nodes.getLast()));
+    fixture.cluster.getProcess(nodes.getLast()).kill();
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
+    loadRows("diverged", /* shift= */ 0);
+
+    fixture.cluster.startMember(nodes.getLast());
+
+    fixture.verifyRepair();
+    assertThat(fixture.queryRows("diverged")).isEqualTo(sortRows(expectedRows.get("diverged")));
   }
 
   private void crashDuringPublishes() throws IOException {

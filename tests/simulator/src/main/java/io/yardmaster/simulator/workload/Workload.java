@@ -107,6 +107,10 @@ public final class Workload {
 
   public void raiseFeatureLevel() {
     client.sendAdminRequest(_ -> AdminRequest.newBuilder().setFeatureLevel(FeatureLevel.HIGHEST));
+    // Only later partitions can have a version counter for each tablet.
+    scheduler.schedule(
+        scheduler.drawDuration(1, 1_000),
+        () -> sendCommand(CommandKind.ADD_PARTITION, scheduler.drawElement(tableNames)));
   }
 
   /** Pre-commits one load into each table, which stays so until {@link #finishPrecommits}. */
@@ -173,12 +177,11 @@ public final class Workload {
     boolean force = scheduler.drawBoolean(0.3);
     Command.Builder command = Command.newBuilder();
     switch (kind) {
-      case CREATE_TABLE ->
-          command.setCreateTable(
-              Tables.defineTable(
-                  tableName,
-                  scheduler.drawElement(List.of(KeyModel.DUPLICATE, KeyModel.UNIQUE)),
-                  scheduler.getRandom().nextInt(MAX_BUCKET_COUNT) + 1));
+      case CREATE_TABLE -> {
+        KeyModel keyModel = scheduler.drawElement(List.of(KeyModel.DUPLICATE, KeyModel.UNIQUE));
+        command.setCreateTable(Tables.defineTable(tableName, keyModel, drawBucketCount()));
+        command.getCreateTableBuilder().getPartitionsBuilder(1).setBucketCount(drawBucketCount());
+      }
       case DROP_TABLE -> command.getDropTableBuilder().setTableId(tableId).setForce(force);
       case RECOVER_TABLE ->
           command
@@ -211,6 +214,11 @@ public final class Workload {
       }
     }
     sendCommand(command);
+  }
+
+  /** A partition of one bucket always has the layout with a shared version counter. */
+  private int drawBucketCount() {
+    return scheduler.getRandom().nextInt(MAX_BUCKET_COUNT) + 1;
   }
 
   private void sendCommand(Command.Builder builder) {
