@@ -11,23 +11,18 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.budget.VersionBudget;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
-import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
-import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
-import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.JournalPrecommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
-import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
-import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -35,7 +30,6 @@ import io.yardmaster.protocol.DeletePredicate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,10 +48,7 @@ public final class LoadService {
   private final LoadMemory.Factory memoryFactory;
   private final KeyLookup lookup;
   private final DirectCommitter directCommitter;
-  private final GroupCommitter groupCommitter;
-
-  private final LoadForwarder forwarder;
-  private final JournalPrecommitter precommitter;
+  private final LoadDispatcher dispatcher;
   private final SecondPhaseCommitter secondPhaseCommitter;
   private final RandomGenerator random;
   private final PartitionCreator partitionCreator;
@@ -87,12 +78,20 @@ public final class LoadService {
         new KeyLookup(
             context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
-    groupCommitter = new GroupCommitter(context, lookup, budget);
-    forwarder =
-        new LoadForwarder(context, groupCommitter, load -> commitDecodedLoad(load, groupCommitter));
-    precommitter = new JournalPrecommitter(context, directCommitter);
+    GroupCommitter groupCommitter = new GroupCommitter(context, lookup, budget);
+    LoadForwarder forwarder =
+        new LoadForwarder(
+            context, groupCommitter, new ReservingCommitter(memoryFactory, groupCommitter));
+    dispatcher =
+        new LoadDispatcher(
+            lookup,
+            forwarder,
+            groupCommitter,
+            directCommitter,
+            new JournalPrecommitter(context, directCommitter));
     secondPhaseCommitter =
-        new SecondPhaseCommitter(context, load -> commitDecodedLoad(load, forwarder), this.random);
+        new SecondPhaseCommitter(
+            context, new ReservingCommitter(memoryFactory, forwarder), this.random);
     metrics = new LoadMetrics(cluster.meterRegistry());
     partitionCreator =
         new PartitionCreator(
@@ -121,7 +120,7 @@ public final class LoadService {
         converter,
         router,
         lookup,
-        this::commitBufferedLoad,
+        dispatcher,
         memory,
         (result, failure) -> {
           activeLabels.remove(label);
@@ -162,37 +161,6 @@ public final class LoadService {
         "activeLabels", (long) activeLabels.size(),
         "pendingWrites", context.gate().getPendingWriteCount(),
         "backgroundBytes", context.backgroundBytes().get());
-  }
-
-  /** A large load would delay its group, and a version of its own costs little per row. */
-  private CompletableFuture<LoadResult> commitBufferedLoad(BufferedLoad load) {
-    boolean canShareTransaction =
-        load.options().equals(CommitOptions.UNCONDITIONAL)
-            && !load.getPartitionIds().isEmpty()
-            && load.rows().byteCount() <= LoadMemory.DEFAULT_CHUNK_BYTES;
-    if (canShareTransaction) {
-      return forwarder.commitLoad(load);
-    }
-    boolean mayOverflowSum =
-        lookup.mayOverflowSum(SumColumn.computeBounds(load.schema(), load.rows()));
-    if (load.options().twoPhase()) {
-      return mayOverflowSum
-          ? new CheckedStream(lookup, load.schema(), load.options(), Optional.empty())
-              .commit(load.rows(), load.label(), load::deadlineNanos)
-          : precommitter.commitLoad(load);
-    }
-    // A group repeats its lookup after a conflict.
-    boolean needsLookup =
-        mayOverflowSum || (load.newKeyTime() != null && !load.getPartitionIds().isEmpty());
-    return (needsLookup ? groupCommitter : directCommitter).commitLoad(load);
-  }
-
-  /** For rows from a peer or from the journal, which no {@link Load} has reserved memory for. */
-  private CompletableFuture<LoadResult> commitDecodedLoad(
-      BufferedLoad load, LoadCommitter committer) {
-    LoadMemory memory =
-        memoryFactory.reserveForwardedRows(load.schema().tableId(), load.rows().byteCount());
-    return committer.commitLoad(load).whenComplete((_, _) -> memory.release());
   }
 
   private LoadLabel createLabel(LoadRequest request) {

@@ -2,12 +2,15 @@ package io.yardmaster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PhaseTimes;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -17,6 +20,7 @@ import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -42,6 +46,27 @@ class LoadServiceTest {
         .allMatch(WriteItem::getLast)
         .extracting(WriteItem::getTotalRowCount)
         .containsExactlyInAnyOrder(1L, 0L, 0L, 0L);
+  }
+
+  /** The fake cluster has feature level 1, at which a peer reports no phases. */
+  @Test
+  void attributesAllOfALoadsTimeToPhases() {
+    List<Map<LoadPhase, Long>> phaseMillis = new ArrayList<>();
+    for (int coordinator = 0; coordinator < 3; coordinator++) {
+      CompletableFuture<LoadResult> result =
+          cluster.submitLoad(coordinator, table, "load" + coordinator, 7, 0);
+      loop.advanceMillis(6);
+      PhaseTimes times = result.resultNow().times();
+      phaseMillis.add(
+          Maps.filterValues(
+              Maps.toMap(List.of(LoadPhase.values()), phase -> times.getNanos(phase) / 1_000_000),
+              millis -> millis > 0));
+    }
+
+    assertThat(phaseMillis)
+        .containsOnly(
+            Map.of(LoadPhase.WRITE, 1L, LoadPhase.COMMIT, 2L, LoadPhase.PUBLISH, 3L),
+            Map.of(LoadPhase.FORWARD, 6L));
   }
 
   @Test
