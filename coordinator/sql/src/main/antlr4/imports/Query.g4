@@ -57,7 +57,8 @@ join
   ;
 
 relation
-  : qualifiedName ('PARTITION' partitions=identifierList)? ('AS'? identifier)?   #namedRelation
+  : qualifiedName ('TEMPORARY'? 'PARTITION' partitions=identifierList)?
+    ('AS'? identifier)?                                                          #namedRelation
   | '(' query ')' ('AS'? identifier identifierList?)?                            #derivedRelation
   | '(' joinedRelation (',' joinedRelation)* ')'                                 #nestedRelation
   ;

@@ -16,7 +16,7 @@ readStatement: explainStatement | describeStatement | showStatement | showTransa
 unsupportedStatement
   : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'INSTALL'
   | 'LOAD' | 'LOCK' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
-  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNLOCK' | 'ADMIN' 'SET' | 'INSERT' ('OVERWRITE' | 'IGNORE')
+  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNLOCK' | 'ADMIN' 'SET' | 'INSERT' 'IGNORE'
   | ('CREATE' | 'DROP' | 'ALTER')
     ( 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'INDEX' | 'JOB' | 'MATERIALIZED' 'VIEW' | 'PROCEDURE' | 'REPOSITORY'
     | 'RESOURCE' | 'ROUTINE' 'LOAD' | 'ROW' 'POLICY' | 'TEMPORARY' | 'TRIGGER' | 'WORKLOAD')
@@ -56,7 +56,8 @@ isolationLevel: 'READ' ('COMMITTED' | 'UNCOMMITTED') | 'REPEATABLE' 'READ' | 'SE
 explainStatement: ('EXPLAIN' | 'DESC' | 'DESCRIBE') (analyze='ANALYZE' | 'VERBOSE')? query;
 
 insertStatement
-  : 'INSERT' 'INTO' qualifiedName partitionSelection?
+  : 'INSERT' ('INTO' | overwrite='OVERWRITE' 'TABLE') qualifiedName
+    (temporary='TEMPORARY'? partitionSelection | 'PARTITION' '(' detected='*' ')')?
     ('WITH' 'LABEL' label=nameOrString)? columns=identifierList?
     (('VALUES' | 'VALUE') insertRow (',' insertRow)* | query)
   ;
@@ -209,8 +210,11 @@ definitionChange
   ;
 
 tableChange
-  : 'ADD' (partitionDefinition | 'PARTITIONS' partitionSeries) distributionClause? propertiesClause?
-                                                                                 #addPartitions
+  : 'ADD' temporary='TEMPORARY'? (partitionDefinition | 'PARTITIONS' partitionSeries)
+    distributionClause? propertiesClause?                                        #addPartitions
+  | 'DROP' 'TEMPORARY' 'PARTITION' ifExists? identifier force='FORCE'?           #dropTemporaryPartition
+  | 'REPLACE' replaced=partitionSelection 'WITH' 'TEMPORARY' replacements=partitionSelection
+    force='FORCE'? propertiesClause?                                             #replacePartitions
   | 'DROP' 'PARTITION' ifExists? identifier force='FORCE'?                       #dropPartition
   | 'RENAME' 'PARTITION' name=identifier 'TO'? newName=identifier                #renamePartition
   | 'RENAME' 'TO'? identifier                                                    #renameTable
@@ -287,7 +291,7 @@ catalogListing
 clusterListing
   : 'BACKENDS'                                                                   #showNodes
   | 'FRONTENDS'                                                                  #showCoordinators
-  | 'PARTITIONS' 'FROM' qualifiedName                                            #showPartitions
+  | temporary='TEMPORARY'? 'PARTITIONS' 'FROM' qualifiedName                     #showPartitions
   | ('TABLETS' | 'REPLICA' 'STATUS') 'FROM' qualifiedName partitionSelection?    #showReplicas
   | 'TABLET' INTEGER_LITERAL                                                     #showTablet
   | 'REPLICA' 'DISTRIBUTION' 'FROM' qualifiedName partitionSelection?            #showReplicaDistribution

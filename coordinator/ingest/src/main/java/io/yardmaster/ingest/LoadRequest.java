@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.PartitionVersion;
@@ -12,6 +13,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns the table column of each input column; the others get their defaults
  * @param partial whether the other columns keep their stored values instead (UNIQUE tables)
  * @param partitionNames the only partitions that rows may go to; empty for all
+ * @param targetPartitionIds gives the id of the partition that stores the rows which belong to one
+ *     of {@code table}; it may block
  * @param timeZone of CURRENT_TIMESTAMP defaults, and to which times with an offset are converted
  * @param strict whether a value that cannot be converted rejects its row, or becomes NULL
  */
@@ -32,6 +36,7 @@ public record LoadRequest(
     List<ColumnDefinition> columns,
     boolean partial,
     List<String> partitionNames,
+    ToLongFunction<PartitionIndex.Entry> targetPartitionIds,
     ZoneId timeZone,
     boolean strict,
     Duration timeout,
@@ -59,6 +64,7 @@ public record LoadRequest(
     private @Nullable List<ColumnDefinition> columns;
     private boolean partial;
     private List<String> partitionNames = List.of();
+    private ToLongFunction<PartitionIndex.Entry> targetPartitionIds = PartitionIndex.Entry::id;
     private ZoneId timeZone = ZoneOffset.UTC;
     private boolean strict = true;
     private Duration timeout = Duration.ofMinutes(10);
@@ -92,6 +98,12 @@ public record LoadRequest(
     @CanIgnoreReturnValue
     public Builder setPartitionNames(List<String> partitionNames) {
       this.partitionNames = partitionNames;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setTargetPartitionIds(ToLongFunction<PartitionIndex.Entry> targetPartitionIds) {
+      this.targetPartitionIds = targetPartitionIds;
       return this;
     }
 
@@ -143,6 +155,7 @@ public record LoadRequest(
               : columns,
           partial,
           partitionNames,
+          targetPartitionIds,
           timeZone,
           strict,
           timeout,

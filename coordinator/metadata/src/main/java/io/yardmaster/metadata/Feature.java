@@ -45,6 +45,9 @@ public enum Feature {
   /** Partitions with a version counter for each tablet, and writes that list their buckets. */
   TABLET_COUNTERS(2),
 
+  /** Temporary partitions, and the commands that install and drop them. */
+  PARTITION_REPLACEMENT(2),
+
   /** The command {@code PurgeRecycleBin}. */
   PURGE_RECYCLE_BIN(2),
 

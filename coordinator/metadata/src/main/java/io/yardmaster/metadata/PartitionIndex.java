@@ -10,11 +10,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** The partitions of one table that are not dropped, by key and by name. Immutable. */
+/**
+ * The partitions of one table that are not dropped, by key and by name. Temporary partitions are in
+ * one nested index for each staging area, and look-ups that do not mention them skip them. Names
+ * are unique across all areas. Immutable.
+ */
 public final class PartitionIndex {
   /** One partition. Its versions and layout are at {@link MetadataImage#getPartition}. */
   public record Entry(long id, PartitionDefinition definition) {
@@ -24,19 +29,24 @@ public final class PartitionIndex {
   }
 
   public static final PartitionIndex EMPTY =
-      new PartitionIndex(TreePMap.empty(), TreePMap.empty(PartitionKeys::compare));
+      new PartitionIndex(
+          TreePMap.empty(), TreePMap.empty(PartitionKeys::compare), TreePMap.empty());
 
   private final PSortedMap<String, Entry> entriesByName;
 
   /** A list partition is here under each of its keys, and any other under its lower bound. */
   private final PSortedMap<PartitionKey, Entry> entriesByKey;
 
+  private final PSortedMap<String, PartitionIndex> stagingAreas;
   private final Supplier<List<Entry>> orderedEntries;
 
   private PartitionIndex(
-      PSortedMap<String, Entry> entriesByName, PSortedMap<PartitionKey, Entry> entriesByKey) {
+      PSortedMap<String, Entry> entriesByName,
+      PSortedMap<PartitionKey, Entry> entriesByKey,
+      PSortedMap<String, PartitionIndex> stagingAreas) {
     this.entriesByName = entriesByName;
     this.entriesByKey = entriesByKey;
+    this.stagingAreas = stagingAreas;
     this.orderedEntries =
         Suppliers.memoize(() -> entriesByKey.values().stream().distinct().toList());
   }
@@ -52,6 +62,22 @@ public final class PartitionIndex {
 
   public Optional<Entry> findByName(String name) {
     return Optional.ofNullable(entriesByName.get(name));
+  }
+
+  /** Returns the index of the temporary partitions in {@code area}. */
+  public PartitionIndex getStagingArea(String area) {
+    return stagingAreas.getOrDefault(area, EMPTY);
+  }
+
+  /** Returns the index that has the temporary partition {@code name}. */
+  public Optional<PartitionIndex> findStagingAreaOf(String name) {
+    return stagingAreas.values().stream()
+        .filter(area -> area.entriesByName.containsKey(name))
+        .findFirst();
+  }
+
+  public Stream<Entry> streamTemporaryEntries() {
+    return stagingAreas.values().stream().flatMap(area -> area.getEntries().stream());
   }
 
   /** Returns the partition for a row's key, which is empty in a table without partitioning. */
@@ -74,7 +100,8 @@ public final class PartitionIndex {
       return range;
     }
     PartitionKey lowerBound =
-        findLastStartingBelow(range)
+        getIndexOf(range)
+            .findLastStartingBelow(range)
             .map(previous -> previous.definition().getUpperBound())
             .filter(bound -> PartitionKeys.isBelowUpperBound(bound, range))
             .orElse(PartitionKey.getDefaultInstance());
@@ -92,7 +119,7 @@ public final class PartitionIndex {
       int suffix = 1;
       String name = definition.getName();
       for (PartitionDefinition gap : findGaps(definition)) {
-        while (entriesByName.containsKey(name) || !newNames.add(name)) {
+        while (findInAnyArea(name).isPresent() || !newNames.add(name)) {
           name = definition.getName() + "_" + ++suffix;
         }
         missing.add(gap.toBuilder().setName(name).build());
@@ -137,7 +164,27 @@ public final class PartitionIndex {
 
   /** Returns a partition that has the name or a key of {@code definition}. */
   public Optional<Entry> findConflicting(PartitionDefinition definition) {
-    return findByName(definition.getName()).or(() -> findOverlapping(definition));
+    return findInAnyArea(definition.getName())
+        .or(() -> getIndexOf(definition).findOverlapping(definition));
+  }
+
+  /**
+   * Returns the regular partitions that have a key of {@code definition}, whose bounds are
+   * resolved.
+   */
+  public List<Entry> listOverlapping(PartitionDefinition definition) {
+    PartitionIndex single = EMPTY.plusOwn(new Entry(0, definition));
+    return getEntries().stream()
+        .filter(entry -> single.findOverlapping(entry.definition()).isPresent())
+        .toList();
+  }
+
+  private Optional<Entry> findInAnyArea(String name) {
+    return findStagingAreaOf(name).orElse(this).findByName(name);
+  }
+
+  private PartitionIndex getIndexOf(PartitionDefinition definition) {
+    return definition.hasStaging() ? getStagingArea(definition.getStaging().getArea()) : this;
   }
 
   private Optional<Entry> findOverlapping(PartitionDefinition definition) {
@@ -154,21 +201,44 @@ public final class PartitionIndex {
 
   /** Adds a partition whose name and keys are free. */
   public PartitionIndex plus(Entry entry) {
+    return withIndexOf(entry.definition(), getIndexOf(entry.definition()).plusOwn(entry));
+  }
+
+  public PartitionIndex minus(Entry entry) {
+    return withIndexOf(entry.definition(), getIndexOf(entry.definition()).minusOwn(entry));
+  }
+
+  private PartitionIndex withIndexOf(PartitionDefinition definition, PartitionIndex index) {
+    if (!definition.hasStaging()) {
+      return index;
+    }
+    String area = definition.getStaging().getArea();
+    return new PartitionIndex(
+        entriesByName,
+        entriesByKey,
+        index.size() == 0 ? stagingAreas.minus(area) : stagingAreas.plus(area, index));
+  }
+
+  private PartitionIndex plusOwn(Entry entry) {
     PSortedMap<PartitionKey, Entry> byKey = entriesByKey;
     for (PartitionKey key : getIndexKeys(entry.definition())) {
       byKey = byKey.plus(key, entry);
     }
-    return new PartitionIndex(entriesByName.plus(entry.name(), entry), byKey);
+    return new PartitionIndex(entriesByName.plus(entry.name(), entry), byKey, stagingAreas);
   }
 
-  public PartitionIndex minus(Entry entry) {
+  private PartitionIndex minusOwn(Entry entry) {
     return new PartitionIndex(
-        entriesByName.minus(entry.name()), entriesByKey.minusAll(getIndexKeys(entry.definition())));
+        entriesByName.minus(entry.name()),
+        entriesByKey.minusAll(getIndexKeys(entry.definition())),
+        stagingAreas);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PartitionIndex index && entriesByName.equals(index.entriesByName);
+    return other instanceof PartitionIndex index
+        && entriesByName.equals(index.entriesByName)
+        && stagingAreas.equals(index.stagingAreas);
   }
 
   @Override

@@ -71,6 +71,35 @@ public record Table(
         : partitionNames.stream().distinct().map(this::getPartition).toList();
   }
 
+  /**
+   * Returns a view whose partitions are the temporary ones of users, or throws {@code
+   * PARTITION_NOT_FOUND} unless these include {@code partitionNames}.
+   */
+  public Table viewTemporaryPartitions(List<String> partitionNames) {
+    PartitionIndex area = partitions.getStagingArea("");
+    for (String partitionName : partitionNames) {
+      if (area.findByName(partitionName).isEmpty()) {
+        throw new YardmasterException(
+            ErrorCode.PARTITION_NOT_FOUND,
+            "Table '%s' has no temporary partition '%s'".formatted(name, partitionName));
+      }
+    }
+    return withPartitions(area);
+  }
+
+  /**
+   * Returns this table, or a view of a staging area if {@code partitionNames} start with one of its
+   * partitions.
+   */
+  public Table viewAreaOf(List<String> partitionNames) {
+    return partitionNames.isEmpty()
+        ? this
+        : partitions
+            .findStagingAreaOf(partitionNames.getFirst())
+            .map(this::withPartitions)
+            .orElse(this);
+  }
+
   /** Returns the schema with which nodes create a replica (R3). */
   public Schema toStorageSchema() {
     Schema.Builder schema =

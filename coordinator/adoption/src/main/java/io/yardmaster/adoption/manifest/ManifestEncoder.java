@@ -112,7 +112,10 @@ record ManifestEncoder(MetadataImage image) {
         partition.definition().getName(),
         TablePrinter.formatPartitionValues(partition.definition(), columns),
         partition.visibleVersion(),
-        getDropTimeMillis(partition.id()),
+        // The format has no temporary partitions. As dropped ones, they can still be recovered.
+        partition.definition().hasStaging()
+            ? Math.max(1, partition.statistics().updateTimeMillis())
+            : getDropTimeMillis(partition.id()),
         IntStream.range(0, partition.layout().getBucketCount())
             .mapToObj(bucket -> encodeTablet(partition, bucket))
             .toList());

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Finds the partition of each row of one load, and creates automatic partitions on the way. */
 public final class PartitionRouter {
@@ -29,6 +30,7 @@ public final class PartitionRouter {
 
   private final PartitionCreator creator;
   private final List<Integer> keyIndexes;
+  private final ToLongFunction<PartitionIndex.Entry> targetPartitionIds;
 
   /** Empty if the load may write to every partition. */
   private final LongSet allowedPartitionIds = new LongOpenHashSet(0);
@@ -45,6 +47,7 @@ public final class PartitionRouter {
   public PartitionRouter(LoadRequest request, WriteSchema schema, PartitionCreator creator) {
     this.creator = creator;
     table = request.table();
+    targetPartitionIds = request.targetPartitionIds();
     keyIndexes = schema.findColumnIndexes(table.definition().getPartitioning().getColumnIdsList());
     for (String name : request.partitionNames()) {
       allowedPartitionIds.add(table.getPartition(name).id());
@@ -75,7 +78,10 @@ public final class PartitionRouter {
             "%s belongs to partition '%s', which is not among the load's partitions"
                 .formatted(describeKey(keys, row), partition.get().name()));
       } else {
-        rowsByPartition.computeIfAbsent(partition.get().id(), _ -> new IntArrayList()).add(row);
+        rowsByPartition
+            .computeIfAbsent(
+                targetPartitionIds.applyAsLong(partition.get()), _ -> new IntArrayList())
+            .add(row);
       }
     }
     return Maps.transformValues(

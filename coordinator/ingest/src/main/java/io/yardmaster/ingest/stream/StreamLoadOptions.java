@@ -18,6 +18,7 @@ record StreamLoadOptions(
     Compression compression,
     MappingOptions mapping,
     List<String> partitionNames,
+    boolean temporaryPartitions,
     double maxFilterRatio,
     boolean strict,
     ZoneId timeZone,
@@ -41,7 +42,6 @@ record StreamLoadOptions(
           "row_delimiter",
           "skip_header",
           "sql",
-          "temporary_partitions",
           "trim_space");
 
   /** Every mode behaves alike: the reply comes once the load is visible, and labels are kept. */
@@ -57,13 +57,19 @@ record StreamLoadOptions(
     }
     boolean twoPhase = headers.isTrue("two_phase_commit");
     Optional<Duration> timeout = headers.findInteger("timeout", 1).map(Duration::ofSeconds);
+    List<String> regularNames = headers.getNames("partitions");
+    List<String> temporaryNames = headers.getNames("temporary_partitions");
+    if (!regularNames.isEmpty() && !temporaryNames.isEmpty()) {
+      throw headers.createError("partitions", "no value beside temporary_partitions");
+    }
     FormatHeaders formatHeaders = new FormatHeaders(headers);
     StreamLoadOptions options =
         new StreamLoadOptions(
             formatHeaders.readFormat(),
             formatHeaders.readCompression(),
             MappingOptions.read(headers),
-            headers.getNames("partitions"),
+            temporaryNames.isEmpty() ? regularNames : temporaryNames,
+            !temporaryNames.isEmpty(),
             maxFilterRatio,
             headers.findFlag("strict_mode").orElse(true),
             findTimeZone(headers).orElse(defaultTimeZone),

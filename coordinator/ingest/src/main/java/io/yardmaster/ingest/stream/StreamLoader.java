@@ -89,6 +89,9 @@ public record StreamLoader(
       request.privilegeCheck().accept(image);
       StreamLoadOptions options = StreamLoadOptions.read(headers, loader.defaultTimeZone);
       Table table = image.catalog().getTable(request.database(), request.table());
+      if (options.temporaryPartitions()) {
+        table = table.viewTemporaryPartitions(options.partitionNames());
+      }
       ColumnMapping mapping = new ColumnMapping(table, options, loader.binder);
       LoadRequest loadRequest =
           LoadRequest.builder(table, request.user())

@@ -5,6 +5,7 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
@@ -22,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Purges expired objects from the recycle bin, and adds and drops dynamic partitions. */
+/**
+ * Purges expired recycled objects and temporary partitions, and adds and drops dynamic partitions.
+ */
 public final class CatalogMaintenance {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
@@ -82,9 +85,24 @@ public final class CatalogMaintenance {
         DynamicPartitioning.parse(table.definition(), zone).stream()
             .flatMap(rule -> rule.planCommands(table, now).stream())
             .forEach(command -> changes.add(new Change(table, command)));
+        planExpiry(table, now).ifPresent(command -> changes.add(new Change(table, command)));
       }
     }
     return changes;
+  }
+
+  /** Drops the partitions of an INSERT OVERWRITE whose coordinator has died. */
+  static Optional<Command> planExpiry(Table table, Instant now) {
+    Command.DropTemporaryPartitions.Builder drop = Command.DropTemporaryPartitions.newBuilder();
+    for (PartitionIndex.Entry entry : table.partitions().streamTemporaryEntries().toList()) {
+      long expiryMillis = entry.definition().getStaging().getExpiryTimeMillis();
+      if (expiryMillis != 0 && expiryMillis < now.toEpochMilli()) {
+        drop.addPartitionIds(entry.id());
+      }
+    }
+    return drop.getPartitionIdsCount() == 0
+        ? Optional.empty()
+        : Optional.of(Command.newBuilder().setDropTemporaryPartitions(drop).build());
   }
 
   /** The alert ends with any change to the table, and returns if the command is refused again. */

@@ -157,6 +157,8 @@ public final class JournalReplay {
     long firstNewId = delta.cluster.getNextId();
     Command command = record.getCommand();
     new ImportReplay(delta).checkCommand(command);
+    ReplacementReplay replacements = new ReplacementReplay(delta);
+    replacements.checkFeatureLevel(command);
     CatalogReplay catalog = new CatalogReplay(delta);
     PartitionReplay partitions = new PartitionReplay(delta);
     RecycleReplay recycleBin = new RecycleReplay(delta);
@@ -179,6 +181,9 @@ public final class JournalReplay {
       case ADD_PARTITIONS ->
           partitions.addPartitions(command.getAddPartitions(), record.getPlacementsList());
       case RENAME_PARTITION -> partitions.renamePartition(command.getRenamePartition());
+      case REPLACE_PARTITIONS -> replacements.replacePartitions(command.getReplacePartitions());
+      case DROP_TEMPORARY_PARTITIONS ->
+          replacements.dropTemporaryPartitions(command.getDropTemporaryPartitions());
       case DROP_DATABASE -> recycleBin.dropDatabase(command.getDropDatabase());
       case DROP_TABLE -> recycleBin.dropTable(command.getDropTable());
       case DROP_PARTITIONS -> recycleBin.dropPartitions(command.getDropPartitions());

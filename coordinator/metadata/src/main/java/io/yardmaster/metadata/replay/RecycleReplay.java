@@ -3,6 +3,7 @@ package io.yardmaster.metadata.replay;
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
@@ -165,7 +166,7 @@ record RecycleReplay(MetadataDelta delta) {
   }
 
   /** The commit of a pre-committed load would acknowledge rows that no query sees. */
-  private void requireNoPrecommit(String operation, Predicate<Partition> isRemoved) {
+  void requireNoPrecommit(String operation, Predicate<Partition> isRemoved) {
     for (UnfinishedTransaction transaction : delta.transactions.values()) {
       TransactionStatus status = transaction.getStatus();
       if (status.getState() == TransactionState.PRECOMMITTED
@@ -265,7 +266,7 @@ record RecycleReplay(MetadataDelta delta) {
     delta.catalog = delta.catalog.withoutObject(id);
   }
 
-  /** Lists the table's partitions, including the recycled ones. */
+  /** Lists the table's partitions, including the temporary and recycled ones. */
   private List<Long> listPartitionIds(Table table) {
     Stream<Long> recycledIds =
         delta.catalog.recycleBin().keySet().stream()
@@ -273,8 +274,10 @@ record RecycleReplay(MetadataDelta delta) {
                 id ->
                     delta.partitions.containsKey(id)
                         && delta.getPartition(id).tableId() == table.id());
-    return Stream.concat(
-            table.partitions().getEntries().stream().map(PartitionIndex.Entry::id), recycledIds)
+    return Streams.concat(
+            table.partitions().getEntries().stream().map(PartitionIndex.Entry::id),
+            table.partitions().streamTemporaryEntries().map(PartitionIndex.Entry::id),
+            recycledIds)
         .toList();
   }
 

@@ -28,7 +28,7 @@ final class ScanPlanner {
 
   /** A scan that has nothing to read becomes an empty relation, and calls no node. */
   Subplan planScan(LogicalPlan.Scan scan) {
-    Table table = image.catalog().getTable(scan.tableId());
+    Table table = image.catalog().getTable(scan.tableId()).viewAreaOf(scan.partitionNames());
     List<Expr> conjuncts = scan.predicate() == null ? List.of() : scan.predicate().getConjuncts();
     List<PartitionScan> partitions =
         pruner.selectPartitions(image, table, scan.columns(), conjuncts);
@@ -67,7 +67,13 @@ final class ScanPlanner {
       case LogicalPlan.Scan scan -> {
         long rowCount = 0;
         Iterator<PartitionIndex.Entry> entries =
-            image.catalog().getTable(scan.tableId()).partitions().getEntries().iterator();
+            image
+                .catalog()
+                .getTable(scan.tableId())
+                .viewAreaOf(scan.partitionNames())
+                .partitions()
+                .getEntries()
+                .iterator();
         while (entries.hasNext() && rowCount <= maxRowCount) {
           rowCount += image.getPartition(entries.next().id()).rowCount();
         }

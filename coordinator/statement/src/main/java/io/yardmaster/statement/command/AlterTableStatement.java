@@ -2,7 +2,6 @@ package io.yardmaster.statement.command;
 
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.statement.support.Errors.checkValid;
-import static java.util.Objects.requireNonNullElse;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -10,6 +9,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AddPartitionsContext;
 import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DropPartitionContext;
@@ -66,6 +66,13 @@ public final class AlterTableStatement {
               drop.ifExists() != null, () -> dropPartition(drop), ErrorCode.PARTITION_NOT_FOUND);
       case RenamePartitionContext rename ->
           renamePartition(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
+      case SqlParser.DropTemporaryPartitionContext drop ->
+          Errors.ignoreErrorsIf(
+              drop.ifExists() != null,
+              () -> getTemporaryPartitions().dropPartition(drop),
+              ErrorCode.PARTITION_NOT_FOUND);
+      case SqlParser.ReplacePartitionsContext replace ->
+          getTemporaryPartitions().replacePartitions(replace);
       case RenameTableContext rename -> renameTable(decodeIdentifier(rename.identifier()));
       case ToggleIndexesContext _ -> {} // Dumps have it, and there is no secondary index.
       default -> replaceTable((ReplaceTableContext) change);
@@ -75,6 +82,9 @@ public final class AlterTableStatement {
   private void addPartitions(AddPartitionsContext change) {
     List<PartitionDefinition> partitions =
         new PartitionDecoder(table.definition()).decodeAddition(change);
+    if (change.temporary != null) {
+      partitions = getTemporaryPartitions().definePartitions(partitions);
+    }
     boolean ifNotExists =
         change.partitionDefinition() != null && change.partitionDefinition().ifNotExists() != null;
     try {
@@ -92,12 +102,20 @@ public final class AlterTableStatement {
               .getImage()
               .catalog()
               .getTable(table.id())
+              .viewAreaOf(
+                  change.temporary == null ? List.of() : List.of(partitions.getFirst().getName()))
               .partitions()
               .findByName(partitions.getFirst().getName())
               .isEmpty()) {
         throw e;
       }
     }
+  }
+
+  /** Takes a new snapshot, which has the statement's earlier changes. */
+  private TemporaryPartitions getTemporaryPartitions() {
+    context.discardImage();
+    return new TemporaryPartitions(context, context.getImage().catalog().getTable(table.id()));
   }
 
   private void dropPartition(DropPartitionContext change) {
@@ -136,10 +154,8 @@ public final class AlterTableStatement {
     CatalogStatements.checkRenamePrivileges(context, otherName, name);
     checkValid(!otherName.equals(name), "Cannot replace table '%s' with itself", name);
     Map<String, String> properties = Clauses.decodeProperties(change.propertiesClause());
-    String swap = requireNonNullElse(properties.remove("swap"), "true");
+    boolean dropsTable = !Clauses.removeFlag(properties, "swap", true);
     Clauses.refuseProperties(properties);
-    checkValid(swap.matches("(?i)true|false"), "Invalid swap '%s': expected true or false", swap);
-    boolean dropsTable = !Boolean.parseBoolean(swap);
     if (dropsTable) {
       context.checkPrivilege(Privilege.DROP_PRIV, name);
     }

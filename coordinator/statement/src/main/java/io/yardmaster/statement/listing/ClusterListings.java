@@ -59,7 +59,11 @@ public final class ClusterListings {
     return switch (syntax) {
       case ShowNodesContext _ -> listNodes();
       case ShowCoordinatorsContext _ -> listCoordinators();
-      case ShowPartitionsContext show -> listPartitions(getTable(show.qualifiedName()));
+      case ShowPartitionsContext show -> {
+        Table table = getTable(show.qualifiedName());
+        yield listPartitions(
+            show.temporary == null ? table : table.viewTemporaryPartitions(List.of()));
+      }
       case ShowTabletContext show -> showTablet(Clauses.decodeLong(show.stop));
       case ShowReplicasContext show ->
           listReplicas(getPartitions(show.qualifiedName(), show.partitionSelection()));

@@ -6,6 +6,7 @@ import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
 import static io.yardmaster.sql.Syntax.decodeString;
 import static io.yardmaster.statement.support.Errors.checkValid;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import io.yardmaster.sql.Syntax;
@@ -71,6 +72,15 @@ public final class Clauses {
       checkValid(properties.put(key, text.strip()) == null, "Property '%s' is given twice", key);
     }
     return properties;
+  }
+
+  /** Removes a property whose value is true or false, and returns that. */
+  public static boolean removeFlag(
+      Map<String, String> properties, String key, boolean defaultValue) {
+    String value = requireNonNullElse(properties.remove(key), String.valueOf(defaultValue));
+    checkValid(
+        value.matches("(?i)true|false"), "Invalid %s '%s': expected true or false", key, value);
+    return Boolean.parseBoolean(value);
   }
 
   /** Refuses the properties that remain after the caller has removed those that it knows. */

@@ -25,6 +25,7 @@ import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.QueryResult;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
@@ -60,7 +61,35 @@ public final class InsertStatements {
   }
 
   public StatementResult insertRows(InsertStatementContext statement) {
-    LoadRequest request = createRequest(statement);
+    Table table =
+        context.getTable(Privilege.LOAD_PRIV, context.resolveTableName(statement.qualifiedName()));
+    List<String> partitionNames = Clauses.decodePartitionNames(statement.partitionSelection());
+    LoadRequest.Builder request =
+        createRequest(
+                statement,
+                statement.temporary == null ? table : table.viewTemporaryPartitions(partitionNames))
+            .setPartitionNames(partitionNames);
+    if (statement.overwrite == null) {
+      return loadSource(statement, request.build());
+    }
+    // A label would stay taken after a replacement that failed, and so report a retry as done.
+    if (statement.label != null || statement.temporary != null) {
+      throw Syntax.createUnsupportedError("INSERT OVERWRITE with a label or a temporary partition");
+    }
+    try (PartitionOverwrite overwrite = new PartitionOverwrite(context, table)) {
+      if (statement.detected == null) {
+        overwrite.createCopies(table.selectPartitions(partitionNames));
+      }
+      StatementResult result =
+          loadSource(
+              statement,
+              request.setPartial(false).setTargetPartitionIds(overwrite::getCopyId).build());
+      overwrite.installCopies();
+      return result;
+    }
+  }
+
+  private StatementResult loadSource(InsertStatementContext statement, LoadRequest request) {
     if (statement.query() != null) {
       return loadQueryResult(request, queries.planQuery(context, statement.query()));
     }
@@ -104,13 +133,9 @@ public final class InsertStatements {
     }
   }
 
-  private LoadRequest createRequest(InsertStatementContext statement) {
-    Table table =
-        context.getTable(Privilege.LOAD_PRIV, context.resolveTableName(statement.qualifiedName()));
+  private LoadRequest.Builder createRequest(InsertStatementContext statement, Table table) {
     TableDefinition definition = table.definition();
-    LoadRequest.Builder request =
-        SqlLoads.createRequest(table, context)
-            .setPartitionNames(Clauses.decodePartitionNames(statement.partitionSelection()));
+    LoadRequest.Builder request = SqlLoads.createRequest(table, context);
     if (statement.label != null) {
       request.setLabel(Clauses.decodeNameOrString(statement.label));
     }
@@ -124,7 +149,7 @@ public final class InsertStatements {
               definition.getKeyModel() == KeyModel.UNIQUE
                   && context.getVariables().isEnabled(SystemVariables.PARTIAL_UPDATE));
     }
-    return request.build();
+    return request;
   }
 
   private StatementResult loadQueryResult(LoadRequest request, QueryPlan plan) {

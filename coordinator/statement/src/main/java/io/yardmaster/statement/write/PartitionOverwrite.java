@@ -1,0 +1,102 @@
+package io.yardmaster.statement.write;
+
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Staging;
+import io.yardmaster.statement.session.StatementContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The temporary partitions of one INSERT OVERWRITE. Its load routes rows as usual, and writes them
+ * to a temporary copy of each partition. One command then installs all copies.
+ */
+final class PartitionOverwrite implements AutoCloseable {
+  /** Keeps the master from dropping the partitions early if its clock is ahead. */
+  private static final Duration EXPIRY_MARGIN = Duration.ofMinutes(1);
+
+  private record Copy(PartitionIndex.Entry original, long partitionId) {}
+
+  private final StatementContext context;
+  private final long tableId;
+  private final Staging staging;
+  private final Long2ObjectMap<Copy> copiesByOriginalId = new Long2ObjectLinkedOpenHashMap<>();
+
+  PartitionOverwrite(StatementContext context, Table table) {
+    context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
+    this.context = context;
+    this.tableId = table.id();
+    this.staging =
+        Staging.newBuilder()
+            .setArea("overwrite-" + UUID.randomUUID())
+            .setExpiryTimeMillis(
+                Instant.now().plus(context.getRemainingTime()).plus(EXPIRY_MARGIN).toEpochMilli())
+            .build();
+  }
+
+  /** Returns the id of the temporary copy of {@code original}, which it creates at first use. */
+  long getCopyId(PartitionIndex.Entry original) {
+    if (!copiesByOriginalId.containsKey(original.id())) {
+      createCopies(List.of(original));
+    }
+    return copiesByOriginalId.get(original.id()).partitionId();
+  }
+
+  /** Has {@code originals} replaced even if they get no rows. */
+  void createCopies(List<PartitionIndex.Entry> originals) {
+    Command.AddPartitions.Builder addition = Command.AddPartitions.newBuilder().setTableId(tableId);
+    for (PartitionIndex.Entry original : originals) {
+      addition.addPartitions(
+          original.definition().toBuilder()
+              .setName(staging.getArea() + "-" + original.id())
+              .setStaging(staging));
+    }
+    List<Long> ids =
+        context
+            .executeCommand(Command.newBuilder().setAddPartitions(addition))
+            .getPartitionIdsList();
+    for (int index = 0; index < originals.size(); index++) {
+      copiesByOriginalId.put(
+          originals.get(index).id(), new Copy(originals.get(index), ids.get(index)));
+    }
+  }
+
+  /** Throws {@code CONFLICT} if an original has a load that the statement's snapshot lacks. */
+  void installCopies() {
+    Command.ReplacePartitions.Builder command =
+        Command.ReplacePartitions.newBuilder().setTableId(tableId);
+    for (Copy copy : copiesByOriginalId.values()) {
+      Partition original = context.getImage().partitions().get(copy.original().id());
+      command
+          .addRemovalsBuilder()
+          .setPartitionId(copy.original().id())
+          .setExpectedVersion(
+              original == null ? Partition.INITIAL_VERSION : original.visibleVersion());
+      command
+          .addAdditionsBuilder()
+          .setPartitionId(copy.partitionId())
+          .setNewName(copy.original().name());
+    }
+    context.executeCommand(Command.newBuilder().setReplacePartitions(command));
+    copiesByOriginalId.clear();
+  }
+
+  /**
+   * Drops the copies that were not installed. If that fails, the master drops them at their expiry.
+   */
+  @Override
+  public void close() {
+    if (!copiesByOriginalId.isEmpty()) {
+      Command.DropTemporaryPartitions.Builder drop = Command.DropTemporaryPartitions.newBuilder();
+      copiesByOriginalId.values().forEach(copy -> drop.addPartitionIds(copy.partitionId()));
+      context.executeCommand(Command.newBuilder().setDropTemporaryPartitions(drop));
+    }
+  }
+}
