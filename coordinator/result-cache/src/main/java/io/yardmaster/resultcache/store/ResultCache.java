@@ -77,6 +77,11 @@ public final class ResultCache {
     return new CacheReader(services, store, policy, scheduler, image, queryScanner);
   }
 
+  /** Drops every entry, and with it its memory and its subscription. */
+  public void removeAllEntries() {
+    store.removeAllEntries();
+  }
+
   @CanIgnoreReturnValue
   private ResultCache startTimers() {
     scheduleSweep();
