@@ -13,6 +13,7 @@ import io.yardmaster.resultcache.view.ViewState;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,29 @@ ON customer = top GROUP BY 1, 2
 
     assertThat(staleState.isConsistentWith(freshState)).isFalse();
     assertThat(freshState.isConsistentWith(staleState)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT hub, COUNT(DISTINCT grams) FROM shipments WHERE customer > 2 GROUP BY hub",
+        "SELECT grams, MIN(seen), MAX(price) FROM shipments GROUP BY grams"
+      })
+  void appliesCompactionsToLaterVersions(String sql) {
+    appendRows(12_000);
+    checkQuery(sql);
+    int compactionCount = 0;
+
+    for (int step = 0; step < 6; step++) {
+      List<UnaryOperator<ViewState>> rewrites = views.runCompactions();
+      shipments.applyChange(shipments.getRows().subList(0, 5000), shipments.generateRows(5000));
+      rewrites.forEach(views::rewriteStates);
+      compactionCount += rewrites.size();
+      checkQuery(sql);
+    }
+
+    assertThat(compactionCount).isPositive();
+    assertThat(views.getStates()).allMatch(state -> state.getRowCount() < 30_000);
   }
 
   @Test

@@ -46,7 +46,7 @@ class ViewBenchmarkTest {
   private static final int TABLET_COUNT = 16;
   private static final int ROWS_PER_LOAD = 70;
   private static final int LOAD_COUNT = 3000;
-  private static final int MIN_MEASURED_MICROS = 200_000;
+  private static final int MIN_MEASURED_MICROS = 500_000;
   private static final long MIDNIGHT_SECONDS =
       Instant.parse("2026-03-01T00:00:00Z").getEpochSecond();
   private static final Vector STATUSES =
@@ -136,7 +136,9 @@ class ViewBenchmarkTest {
         measureLoads().getAverage() / ROWS_PER_LOAD);
   }
 
-  /** Advances all views, and returns the microseconds for each of the later half of the loads. */
+  /**
+   * Returns the microseconds of each advance in the later half of the loads, without compactions.
+   */
   private DoubleSummaryStatistics measureLoads() {
     DoubleSummaryStatistics micros = new DoubleSummaryStatistics();
     Batch noRows = generateRows(0, 1, 0);
@@ -147,6 +149,7 @@ class ViewBenchmarkTest {
       if (load >= LOAD_COUNT / 2) {
         micros.accept((THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3);
       }
+      views.runCompactions().forEach(views::rewriteStates);
     }
     return micros;
   }

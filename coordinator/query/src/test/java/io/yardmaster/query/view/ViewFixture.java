@@ -30,12 +30,12 @@ import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.Compaction;
 import io.yardmaster.resultcache.view.DistinctCounter;
 import io.yardmaster.resultcache.view.ViewBuilder;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +101,16 @@ final class ViewFixture {
         List.of(removedRows.selectColumns(columns)), List.of(addedRows.selectColumns(columns)));
   }
 
-  void reencodeStates() {
-    states.replaceAll(
-        (_, state) -> state.getDefinition().decodeState(ByteBuffer.wrap(state.encode())));
+  /** Runs the compactions that are due, and returns what substitutes their results. */
+  List<UnaryOperator<ViewState>> runCompactions() {
+    return states.values().stream()
+        .flatMap(state -> state.findCompaction(Long.MAX_VALUE).stream())
+        .map(Compaction::mergeRuns)
+        .toList();
+  }
+
+  void rewriteStates(UnaryOperator<ViewState> rewrite) {
+    states.replaceAll((_, state) -> rewrite.apply(state));
   }
 
   /** Runs one fragment for each tablet. */

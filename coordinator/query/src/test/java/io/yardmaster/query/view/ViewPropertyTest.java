@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.KeyModel;
+import java.nio.ByteBuffer;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -116,7 +117,8 @@ class ViewPropertyTest {
           .isEqualTo(views.computeExpectedRows(plan));
       shipments.applyRandomChange();
       if (random.nextInt(4) == 0) {
-        views.reencodeStates();
+        views.rewriteStates(
+            state -> state.getDefinition().decodeState(ByteBuffer.wrap(state.encode())));
       }
     }
 

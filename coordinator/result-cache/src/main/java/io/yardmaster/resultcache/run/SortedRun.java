@@ -1,10 +1,12 @@
 package io.yardmaster.resultcache.run;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,11 +154,17 @@ public final class SortedRun {
         });
   }
 
-  /** Returns a lazy batch of the rows in [{@code start}, {@code end}). */
-  public Batch readRows(int start, int end) {
-    RowRanges rows = new RowRanges();
-    rows.addRows(start, end);
-    return readRanges(rows);
+  /** Returns the rows of {@code runs}. Each batch is decoded only when it is read. */
+  public static Iterable<Batch> readAllRows(List<SortedRun> runs) {
+    return Iterables.concat(
+        Lists.transform(
+            runs,
+            run ->
+                Lists.transform(
+                    IntList.of(
+                        Batch.createRowRange(
+                            0, Math.ceilDiv(run.rowCount, Batch.TARGET_ROW_COUNT))),
+                    run::readBatch)));
   }
 
   public long getRetainedBytes() {
@@ -168,5 +176,12 @@ public final class SortedRun {
       byteCount += value.getRetainedBytes();
     }
     return byteCount;
+  }
+
+  private Batch readBatch(int batchIndex) {
+    int start = batchIndex * Batch.TARGET_ROW_COUNT;
+    RowRanges rows = new RowRanges();
+    rows.addRows(start, Math.min(rowCount, start + Batch.TARGET_ROW_COUNT));
+    return readRanges(rows);
   }
 }

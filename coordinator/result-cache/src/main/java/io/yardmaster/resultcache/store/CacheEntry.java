@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -207,6 +208,39 @@ final class CacheEntry {
       replacement = newDefinition;
       dropStates();
     }
+  }
+
+  /** Returns the newest state that is stored, if the entry is maintained. */
+  synchronized Optional<ViewState> findNewestState() {
+    return versions.descendingMap().values().stream()
+        .filter(version -> isMaintained() && version.isStored)
+        .findFirst()
+        .flatMap(version -> version.state.getNow(Optional.empty()))
+        .map(EntryState::getViewState);
+  }
+
+  /** Replaces the newest state, once it is computed, by an equivalent one from {@code rewrite}. */
+  void rewriteNewestState(UnaryOperator<ViewState> rewrite) {
+    Map.Entry<Long, Version> newest;
+    Version rewritten = new Version();
+    synchronized (this) {
+      newest = versions.lastEntry();
+      if (newest == null) {
+        return;
+      }
+      versions.put(newest.getKey(), rewritten);
+    }
+    var _ =
+        newest
+            .getValue()
+            .state
+            .thenApply(
+                state ->
+                    state
+                        .map(EntryState::getViewState)
+                        .map(rewrite)
+                        .map(EntryState.Maintained::new))
+            .thenAccept(state -> completeVersion(newest.getKey(), rewritten, state.orElse(null)));
   }
 
   /** Running builds and advances still complete their futures, but store nothing. */

@@ -36,6 +36,7 @@ public final class ResultCache {
   private final EntryStore store;
   private final BuildPolicy policy;
   private final BuildScheduler scheduler;
+  private final EntryCompactor compactor;
 
   private ResultCache(CacheEnvironment environment, EntryCopier copier) {
     Admission admission = environment.admission();
@@ -50,6 +51,7 @@ public final class ResultCache {
     store = new EntryStore(services);
     policy = new BuildPolicy(store, services.clock());
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
+    compactor = new EntryCompactor(services, store);
   }
 
   /** Starts a cache that has no peers. */
@@ -98,5 +100,6 @@ public final class ResultCache {
   private void sweepEntries() {
     scheduleSweep();
     store.removeExpiredStates();
+    compactor.compactEntries();
   }
 }

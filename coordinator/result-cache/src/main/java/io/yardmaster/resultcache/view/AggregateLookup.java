@@ -93,15 +93,20 @@ final class AggregateLookup implements ViewLookup {
     Batch rows = readMeasures(states, groupCount);
     Batch groupRows = rows.selectColumns(RowLayout.listIndexes(0, groupCount));
     Map<Measure, Vector> extremumResults = new HashMap<>();
+    List<ViewDefinition> rebuilds = new ArrayList<>();
     int stateIndex = readers.size();
     for (ExtremumLookup extremum : extrema) {
       List<ViewState> extremumStates = states.subList(stateIndex, stateIndex + readers.size());
       Map<Measure, Vector> results = extremum.computeResults(extremumStates, groupRows);
       if (results == null) {
-        return extremum.getReader().requestRebuild(extremumStates);
+        rebuilds.addAll(extremum.getReader().listRebuilds(extremumStates));
+      } else {
+        extremumResults.putAll(results);
       }
-      extremumResults.putAll(results);
       stateIndex += readers.size();
+    }
+    if (!rebuilds.isEmpty()) {
+      return new Answer.Rebuild(rebuilds);
     }
     Vector[] results = new Vector[calls.size()];
     for (int index = 0; index < results.length; index++) {

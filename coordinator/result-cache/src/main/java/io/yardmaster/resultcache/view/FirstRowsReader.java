@@ -82,8 +82,8 @@ final class FirstRowsReader {
     }
   }
 
-  /** Returns the answer for {@code states} for which {@link #selectRows} has no result. */
-  Answer requestRebuild(List<ViewState> states) {
+  /** Returns the views to build if {@link #selectRows} has no result for {@code states}. */
+  List<ViewDefinition> listRebuilds(List<ViewState> states) {
     List<ViewDefinition> views = new ArrayList<>();
     for (ViewState state : states) {
       if (!state.getRuns().isEmpty()) {
@@ -95,7 +95,7 @@ final class FirstRowsReader {
                 .growReserve(state.getRuns().getFirst().findRanges(List.of(), seriesKeys).size()));
       }
     }
-    return new Answer.Rebuild(views);
+    return views;
   }
 
   /**

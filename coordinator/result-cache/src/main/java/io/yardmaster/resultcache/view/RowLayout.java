@@ -71,7 +71,7 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
     return new Aggregator(types, listIndexes(0, keyCount), calls);
   }
 
-  Batch mergeRows(List<Batch> batches) {
+  Batch mergeRows(Iterable<Batch> batches) {
     Aggregator merger = createMerger();
     batches.forEach(merger::addBatch);
     return merger.finish();

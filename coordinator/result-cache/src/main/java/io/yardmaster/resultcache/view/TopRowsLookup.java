@@ -88,7 +88,7 @@ final class TopRowsLookup implements ViewLookup {
     }
     return skipsRows && hasReserve(states)
         ? new Answer.Unavailable()
-        : reader.requestRebuild(states);
+        : new Answer.Rebuild(reader.listRebuilds(states));
   }
 
   private static Evaluator compileBounds(List<Expr> bounds, Expr firstKey) {

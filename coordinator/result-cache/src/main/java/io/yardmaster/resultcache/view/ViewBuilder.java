@@ -38,7 +38,6 @@ public final class ViewBuilder {
 
   public ViewState finish() {
     return new ViewState(
-        definition,
-        definition.createRun(definition.truncateRows(merger.finish())).stream().toList());
+        definition, definition.createRun(merger.finish(), /* isBase= */ true).stream().toList());
   }
 }

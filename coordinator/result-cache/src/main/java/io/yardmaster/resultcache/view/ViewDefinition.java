@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ViewQuery}, possibly with a {@link Truncation}, whose states follow changed rows. */
 public final class ViewDefinition {
-  private static final long HEAP_BYTES_PER_PLAN_BYTE = 12;
+  private static final long HEAP_BYTES_PER_PLAN_BYTE = 28;
 
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
@@ -120,9 +120,12 @@ public final class ViewDefinition {
     return truncation == null ? rows : truncation.truncateRows(rows, query.leadingKeyCount());
   }
 
-  /** Returns the run of {@code rows}, which have distinct keys, unless all their measures are 0. */
-  Optional<SortedRun> createRun(Batch rows) {
-    Batch normalized = layout.normalizeRows(rows);
+  /**
+   * Returns the run of {@code rows}, which have distinct keys, unless all their measures are 0.
+   * Only a base is truncated, since changes may retract any of its rows.
+   */
+  Optional<SortedRun> createRun(Batch rows, boolean isBase) {
+    Batch normalized = layout.normalizeRows(isBase ? truncateRows(rows) : rows);
     if (normalized.getRowCount() == 0) {
       return Optional.empty();
     }

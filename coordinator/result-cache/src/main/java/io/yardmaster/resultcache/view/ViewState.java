@@ -1,6 +1,6 @@
 package io.yardmaster.resultcache.view;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.yardmaster.engine.EngineException;
@@ -8,6 +8,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * The first is the base; the others hold signed changes. Successive states share their larger runs.
  */
 public final class ViewState {
-  /** Each run has more than this many times the rows of the next. */
+  /** A run is merged with the later ones once it has at most this many times their rows. */
   private static final int RUN_SIZE_RATIO = 8;
+
+  /** Only a {@link Compaction} rewrites a larger run, so an advance takes a few milliseconds. */
+  private static final int MAX_SMALL_RUN_ROW_COUNT = 8192;
+
+  /** A state whose compactions fall this far behind is built again. */
+  private static final int MAX_RUN_COUNT = 64;
 
   private final ViewDefinition definition;
   private final List<SortedRun> runs;
@@ -54,16 +61,33 @@ public final class ViewState {
     List<SortedRun> newRuns = new ArrayList<>(runs);
     long mergedRowCount = changes.stream().mapToLong(Batch::getRowCount).sum();
     while (!newRuns.isEmpty()
+        && !isLarge(newRuns.getLast())
         && newRuns.getLast().getRowCount() <= RUN_SIZE_RATIO * mergedRowCount) {
       SortedRun run = newRuns.removeLast();
-      changes.addFirst(run.readRows(0, run.getRowCount()));
+      Iterables.addAll(changes, SortedRun.readAllRows(List.of(run)));
       mergedRowCount += run.getRowCount();
     }
     Batch merged = changes.size() == 1 ? changes.getFirst() : layout.mergeRows(changes);
-    definition
-        .createRun(newRuns.isEmpty() ? definition.truncateRows(merged) : merged)
-        .ifPresent(newRuns::add);
-    return new ViewState(definition, newRuns);
+    definition.createRun(merged, /* isBase= */ newRuns.isEmpty()).ifPresent(newRuns::add);
+    return newRuns.size() > MAX_RUN_COUNT ? null : new ViewState(definition, newRuns);
+  }
+
+  /** Returns the largest merge that is due and fits into {@code maxWorkingBytes}. */
+  public Optional<Compaction> findCompaction(long maxWorkingBytes) {
+    int end = runs.size();
+    while (end > 0 && !isLarge(runs.get(end - 1))) {
+      end--;
+    }
+    for (int start = 0; start < end - 1; start++) {
+      if (runs.get(start).getRowCount()
+          <= RUN_SIZE_RATIO * countRows(runs.subList(start + 1, end))) {
+        Compaction compaction = new Compaction(definition, runs.subList(start, end), start == 0);
+        if (compaction.estimateWorkingBytes() <= maxWorkingBytes) {
+          return Optional.of(compaction);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public ViewDefinition getDefinition() {
@@ -77,7 +101,7 @@ public final class ViewState {
 
   /** Returns the number of stored rows, in which a recently changed group counts several times. */
   public long getRowCount() {
-    return runs.stream().mapToLong(SortedRun::getRowCount).sum();
+    return countRows(runs);
   }
 
   /** Returns the input of {@link ViewDefinition#decodeState}. It has no checksum. */
@@ -105,8 +129,15 @@ public final class ViewState {
   Batch readAllRows() {
     RowLayout layout = definition.getLayout();
     return layout.normalizeRows(
-        definition.truncateRows(
-            layout.mergeRows(Lists.transform(runs, run -> run.readRows(0, run.getRowCount())))));
+        definition.truncateRows(layout.mergeRows(SortedRun.readAllRows(runs))));
+  }
+
+  private static boolean isLarge(SortedRun run) {
+    return run.getRowCount() > MAX_SMALL_RUN_ROW_COUNT;
+  }
+
+  private static long countRows(List<SortedRun> runs) {
+    return runs.stream().mapToLong(SortedRun::getRowCount).sum();
   }
 
   private List<Batch> evaluateChanges(List<Batch> changedRows) {
