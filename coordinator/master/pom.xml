@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.yardmaster</groupId>
+      <artifactId>admission</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.yardmaster</groupId>
       <artifactId>cluster</artifactId>
     </dependency>
   </dependencies>

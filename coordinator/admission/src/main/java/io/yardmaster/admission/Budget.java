@@ -110,17 +110,15 @@ public final class Budget {
 
   /** Counts and returns a rejection, whose message adds the usage and limit to {@code detail}. */
   public RejectedException reject(Reason reason, String detail) {
-    countRejection(reason);
-    return new RejectedException(
+    return RejectedException.createCounted(
+        registry,
         name,
         reason,
         "%s, with used=%d of %s=%d".formatted(detail, usedAmount.get(), limitName, limit));
   }
 
   void countRejection(Reason reason) {
-    registry
-        .counter("yardmaster.admission.rejections", "resource", name, "reason", formatName(reason))
-        .increment();
+    RejectedException.countRejection(registry, name, reason);
   }
 
   /** The child's guarantee is in addition to this budget's limit. */

@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 
@@ -35,6 +36,24 @@ public final class RejectedException extends YardmasterException {
             .formatted(resource, Budget.formatName(reason), detail));
     this.resource = resource;
     this.reason = reason;
+  }
+
+  /** Counts the rejection in {@code registry}, and returns it. */
+  public static RejectedException createCounted(
+      MeterRegistry registry, String resource, Reason reason, String detail) {
+    countRejection(registry, resource, reason);
+    return new RejectedException(resource, reason, detail);
+  }
+
+  static void countRejection(MeterRegistry registry, String resource, Reason reason) {
+    registry
+        .counter(
+            "yardmaster.admission.rejections",
+            "resource",
+            resource,
+            "reason",
+            Budget.formatName(reason))
+        .increment();
   }
 
   /** Returns whether {@code budget}, or its queue, rejected the request. */

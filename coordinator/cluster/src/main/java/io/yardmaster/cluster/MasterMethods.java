@@ -34,8 +34,6 @@ public final class MasterMethods {
   public static final RpcMethod<AdminRequest, AdminReply> ADMINISTER =
       new RpcMethod<>("master.administer", AdminRequest.parser(), AdminReply.parser());
 
-  public static final double MAX_THROTTLE_INTERVAL_SECONDS = 4;
-
   public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =
       new RpcMethod<>("master.throttle", ThrottleRequest.parser(), ThrottleStatus.parser());
 

@@ -32,12 +32,7 @@ public final class IngestSettings {
           "max_load_queue_delay",
           "5s",
           "Time that loads into a partition may wait for a transaction before new ones are refused.");
-  public static final Setting<Integer> MAX_CONCURRENT_LOAD_GROUPS =
-      Setting.ofInt(
-          "max_concurrent_load_groups",
-          8,
-          1,
-          "Tables whose small loads this coordinator writes and publishes at the same time. Further loads wait for up to 600 ms, and share transactions.");
+
   public static final Setting<Integer> MAX_AUTOMATIC_PARTITIONS =
       Setting.ofInt(
           "max_automatic_partitions",
@@ -52,7 +47,6 @@ public final class IngestSettings {
           LOAD_PRECOMMIT_TIMEOUT,
           MAX_JOURNALED_LOAD_BYTES,
           MAX_LOAD_QUEUE_DELAY,
-          MAX_CONCURRENT_LOAD_GROUPS,
           MAX_AUTOMATIC_PARTITIONS);
 
   private IngestSettings() {}

@@ -8,7 +8,6 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
-import io.yardmaster.ingest.budget.VersionBudget;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.KeyLookup;
@@ -17,6 +16,7 @@ import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.ingest.transaction.BacklogExchange;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.JournalPrecommitter;
@@ -72,13 +72,14 @@ public final class LoadService {
     this.random = new Random(random.nextLong());
     this.admission = admission;
     memoryFactory = new LoadMemory.Factory(admission);
-    VersionBudget budget = new VersionBudget(cluster, loop);
-    context = new TransactionContext(cluster, loop, workers, budget);
+
+    context = new TransactionContext(cluster, loop, workers);
+    new BacklogExchange(context.limiter(), cluster.master(), loop).start();
     lookup =
         new KeyLookup(
             context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
-    GroupCommitter groupCommitter = new GroupCommitter(context, lookup, budget);
+    GroupCommitter groupCommitter = new GroupCommitter(context, lookup);
     LoadForwarder forwarder =
         new LoadForwarder(
             context, groupCommitter, new ReservingCommitter(memoryFactory, groupCommitter));
@@ -159,7 +160,7 @@ public final class LoadService {
     return ImmutableMap.of(
         "memoryBytes", memoryFactory.getReservedBytes(),
         "activeLabels", (long) activeLabels.size(),
-        "pendingWrites", context.gate().getPendingWriteCount(),
+        "pendingWrites", context.limiter().getPendingWriteCount(),
         "backgroundBytes", context.backgroundBytes().get());
   }
 

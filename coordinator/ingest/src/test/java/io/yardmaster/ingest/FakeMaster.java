@@ -72,7 +72,7 @@ final class FakeMaster implements MasterClient, MetadataView {
 
   private final VirtualLoop loop;
   private final List<FakeNode> nodes;
-  private final FakeThrottle throttle;
+  private final FakeCompactionMonitor throttle;
   private final Map<String, LabelStatus> labels = new HashMap<>();
   private PSortedMap<Long, StorageNode> storageNodes = TreePMap.empty();
   private PSortedMap<Long, Partition> partitions = TreePMap.empty();
@@ -81,7 +81,7 @@ final class FakeMaster implements MasterClient, MetadataView {
   FakeMaster(VirtualLoop loop, List<FakeNode> nodes) {
     this.loop = loop;
     this.nodes = nodes;
-    throttle = new FakeThrottle(loop, nodes);
+    throttle = new FakeCompactionMonitor(loop, nodes);
     for (long id = 0; id < nodes.size(); id++) {
       storageNodes =
           storageNodes.plus(

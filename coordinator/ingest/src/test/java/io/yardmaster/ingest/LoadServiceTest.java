@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LoadServiceTest {
@@ -83,29 +82,6 @@ class LoadServiceTest {
     loop.advanceMillis(500);
 
     assertThat(slowWrites).hasSize(1);
-  }
-
-  @Test
-  void sharesMoreTransactionsWhileManyTablesWaitForSlowNodes() {
-    FakeCluster single = new FakeCluster(1, 3);
-    single.nodes.forEach(node -> node.replyDelayMillis = 200);
-    List<Table> tables =
-        Stream.generate(() -> single.master.createTable(1, 1, single.random)).limit(12).toList();
-
-    for (int round = 0; round < 2; round++) {
-      for (Table target : tables) {
-        single.submitLoad(0, target, target.name() + "_" + round, round, 0);
-      }
-      single.loop.advanceMillis(50);
-    }
-    single.loop.advanceMillis(1_000);
-
-    assertThat(single.master.acceptedCommits)
-        .filteredOn(commit -> commit.getLabelsCount() == 1)
-        .hasSize(16);
-    assertThat(single.master.acceptedCommits)
-        .filteredOn(commit -> commit.getLabelsCount() == 2)
-        .hasSize(4);
   }
 
   @Test

@@ -29,7 +29,7 @@ class StreamingTransactionTest {
   private final long partitionId = table.getPartition("p0").id();
   private final WriteSchema schema = WriteSchema.ofAllColumns(table);
   private final TransactionContext context =
-      new TransactionContext(cluster.contexts.getFirst(), cluster.loop, (_, _, _) -> {});
+      new TransactionContext(cluster.contexts.getFirst(), cluster.loop, cluster.loop);
   private final StreamingTransaction transaction =
       new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
   private final List<Long> pinnedPartitionIds = cluster.master.pinnedPartitionIds;
@@ -81,12 +81,12 @@ class StreamingTransactionTest {
     cluster.loop.advanceMillis(0);
     aborted.writeRows(createRows(), this::createDeadline);
     cluster.loop.advanceMillis(10);
-    assertThat(context.gate().getPendingWriteCount()).isOne();
+    assertThat(context.limiter().getPendingWriteCount()).isOne();
 
     aborted.abort();
     cluster.loop.advanceMillis(1_000);
 
-    assertThat(context.gate().getPendingWriteCount()).isZero();
+    assertThat(context.limiter().getPendingWriteCount()).isZero();
     assertThat(aborted.getPreviousWrite()).isCompletedExceptionally();
   }
 

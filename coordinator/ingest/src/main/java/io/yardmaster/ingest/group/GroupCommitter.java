@@ -1,11 +1,12 @@
 package io.yardmaster.ingest.group;
 
 import io.micrometer.core.instrument.DistributionSummary;
+import io.yardmaster.admission.version.VersionDelay;
+import io.yardmaster.admission.version.VersionRateLimiter;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.ingest.budget.VersionBudget;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.CommitDecision;
@@ -13,6 +14,7 @@ import io.yardmaster.ingest.transaction.LabelKey;
 import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.PhaseTimes;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,11 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits small loads in groups. There is no fixed window: a group is dispatched as soon as its
- * partitions have no earlier group in flight, the {@link VersionBudget} allows a version, and the
- * {@link ConcurrencyLimit} has a slot.
+ * partitions have no earlier group in flight and the {@link VersionRateLimiter} allows a version.
  */
 public final class GroupCommitter implements LoadCommitter {
-  /** A waiting group is looked at again this often, because budgets change and deadlines pass. */
+  /** A waiting group is looked at again this often, because delays change and deadlines pass. */
   private static final long RECHECK_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final int MAX_FAILURES = 4;
@@ -40,8 +41,6 @@ public final class GroupCommitter implements LoadCommitter {
 
   private final TransactionContext context;
   private final KeyLookup lookup;
-  private final VersionBudget budget;
-  private final ConcurrencyLimit concurrency;
   private final Duration maxQueueDelay;
   private final DistributionSummary groupSizes;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
@@ -49,13 +48,9 @@ public final class GroupCommitter implements LoadCommitter {
   private final Map<LabelKey, ActiveLabel> activeLabels = new HashMap<>();
   private long nextSequenceNumber;
 
-  public GroupCommitter(TransactionContext context, KeyLookup lookup, VersionBudget budget) {
+  public GroupCommitter(TransactionContext context, KeyLookup lookup) {
     this.context = context;
     this.lookup = lookup;
-    this.budget = budget;
-    concurrency =
-        new ConcurrencyLimit(
-            context.cluster().settings().get(IngestSettings.MAX_CONCURRENT_LOAD_GROUPS));
     maxQueueDelay = context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY);
     groupSizes = context.cluster().meterRegistry().summary("yardmaster.load.group.size");
   }
@@ -118,24 +113,23 @@ public final class GroupCommitter implements LoadCommitter {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
       // Pacing alone must not make a load with a short timeout fail.
       long maxDelayNanos = (group.getFirstLoad().load().deadlineNanos() - arrivalNanos) / 2;
-      long remainingNanos =
-          Math.min(budget.getDelayNanos(group.getPartitionIds(), arrivalNanos), maxDelayNanos)
-              - (nowNanos - arrivalNanos);
-      if (remainingNanos <= 0 && !concurrency.requestSlot(tableId, nowNanos)) {
-        remainingNanos = ConcurrencyLimit.MAX_WAIT_NANOS - (nowNanos - arrivalNanos);
-      }
+      VersionDelay delay =
+          context
+              .limiter()
+              .getGroupDelay(group.getPartitionIds(), arrivalNanos)
+              .limitTo(arrivalNanos + maxDelayNanos);
+      long remainingNanos = delay.getNanosAfter(nowNanos);
       if (remainingNanos > 0) {
         nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
       } else {
         queue.startGroup(group);
-        concurrency.takeSlot(group, nowNanos);
+        context.limiter().recordGroupStart(group.getPartitionIds());
         GroupWriter writer = new GroupWriter(context, lookup, group);
         writer
             .commitGroup()
             .whenCompleteAsync(
                 (decision, failure) ->
-                    finishGroup(
-                        group, failInvalidLoads(group, writer), nowNanos, decision, failure),
+                    finishGroup(group, failInvalidLoads(group, writer), delay, decision, failure),
                 context.loop());
       }
     }
@@ -159,8 +153,7 @@ public final class GroupCommitter implements LoadCommitter {
                   context
                       .findEarlierResult(load.schema().databaseId(), load.label())
                       .orElseGet(() -> CompletableFuture.failedFuture(failure)))
-          .ifPresentOrElse(
-              result -> completeLoads(List.of(queued), result), () -> written.add(queued));
+          .ifPresentOrElse(result -> completeLoad(queued, result), () -> written.add(queued));
     }
     return written;
   }
@@ -168,42 +161,34 @@ public final class GroupCommitter implements LoadCommitter {
   private void finishGroup(
       LoadGroup group,
       List<QueuedLoad> loads,
-      long startNanos,
+      VersionDelay delay,
       CommitDecision decision,
       @Nullable Throwable thrown) {
     context.loop().checkThread();
     List<QueuedLoad> retries =
         thrown == null
-            ? applyDecision(group, loads, startNanos, decision)
-            : applyFailure(group, loads, startNanos, YardmasterException.from(thrown));
+            ? applyDecision(group, loads, delay, decision)
+            : applyFailure(group, loads, YardmasterException.from(thrown));
     TableQueue queue = getQueue(group.getSchema().tableId());
     queue.finishGroup(group);
     queue.returnLoads(retries);
-    Optional<CompletableFuture<LoadResult>> visibility =
-        thrown == null ? decision.findSharedResult() : Optional.empty();
-    visibility
-        .orElse(CompletableFuture.completedFuture(null))
-        .whenCompleteAsync(
-            (_, _) -> concurrency.releaseSlot(group, this::startDueGroups), context.loop());
     startDueGroups(group.getSchema().tableId());
   }
 
   /** Returns the loads to write again under a new txn_id (S4). */
   private List<QueuedLoad> applyDecision(
-      LoadGroup group, List<QueuedLoad> loads, long startNanos, CommitDecision decision) {
+      LoadGroup group, List<QueuedLoad> loads, VersionDelay delay, CommitDecision decision) {
     List<QueuedLoad> remaining = new ArrayList<>();
     Optional<CompletableFuture<LoadResult>> sharedResult = decision.findSharedResult();
     if (sharedResult.isPresent()) {
-      budget.recordVersion(group.getPartitionIds(), startNanos);
       groupSizes.record(loads.size());
-      completeLoads(loads, sharedResult.get());
+      completeLoads(loads, sharedResult.get(), delay);
       return remaining;
     }
     for (QueuedLoad queued : loads) {
       decision
           .findResult(queued.load().label())
-          .ifPresentOrElse(
-              result -> completeLoads(List.of(queued), result), () -> remaining.add(queued));
+          .ifPresentOrElse(result -> completeLoad(queued, result), () -> remaining.add(queued));
     }
     return remaining.size() < loads.size()
         ? remaining
@@ -216,11 +201,8 @@ public final class GroupCommitter implements LoadCommitter {
   }
 
   private List<QueuedLoad> applyFailure(
-      LoadGroup group, List<QueuedLoad> loads, long startNanos, YardmasterException failure) {
+      LoadGroup group, List<QueuedLoad> loads, YardmasterException failure) {
     boolean reachedRowsetLimit = failure.getCode() == ErrorCode.OVERLOADED;
-    if (reachedRowsetLimit) {
-      budget.recordVersion(group.getPartitionIds(), startNanos);
-    }
     boolean retryable =
         failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
             && (reachedRowsetLimit || !group.isUniform());
@@ -240,16 +222,23 @@ public final class GroupCommitter implements LoadCommitter {
     return retries;
   }
 
-  private void completeLoads(List<QueuedLoad> loads, CompletableFuture<LoadResult> result) {
+  private void completeLoad(QueuedLoad queued, CompletableFuture<LoadResult> result) {
+    completeLoads(List.of(queued), result, VersionDelay.createNone(queued.arrivalNanos()));
+  }
+
+  private void completeLoads(
+      List<QueuedLoad> loads, CompletableFuture<LoadResult> result, VersionDelay delay) {
     result.whenCompleteAsync(
         (value, failure) -> {
           for (QueuedLoad queued : loads) {
             if (failure == null) {
-              queued
-                  .result()
-                  .complete(
-                      value.withRemainder(
-                          LoadPhase.QUEUE, context.getElapsedNanos(queued.arrivalNanos())));
+              PhaseTimes times =
+                  value
+                      .times()
+                      .plus(LoadPhase.ofDelay(delay), delay.getNanosAfter(queued.arrivalNanos()))
+                      .plusRemainder(
+                          LoadPhase.QUEUE, context.getElapsedNanos(queued.arrivalNanos()));
+              queued.result().complete(value.withTimes(times));
             } else {
               queued.result().completeExceptionally(failure);
             }
@@ -277,10 +266,7 @@ public final class GroupCommitter implements LoadCommitter {
 
   private void handleWakeup(long tableId) {
     wakeupsByTableId.remove(tableId);
-    getQueue(tableId)
-        .resolveLoads(
-            this::findResultWithoutCommit,
-            (queued, result) -> completeLoads(List.of(queued), result));
+    getQueue(tableId).resolveLoads(this::findResultWithoutCommit, this::completeLoad);
     startDueGroups(tableId);
   }
 

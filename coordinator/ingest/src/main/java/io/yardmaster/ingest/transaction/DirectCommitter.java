@@ -34,7 +34,7 @@ public final class DirectCommitter implements LoadCommitter {
       WriteSchema schema, Chunk chunk, LoadLabel label, CommitOptions options, long deadlineNanos) {
     return runAttempts(
         () ->
-            LoadTransaction.begin(context, LoadTransaction.Kind.ofSingleLoad(options), schema)
+            LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema)
                 .thenComposeAsync(
                     transaction ->
                         transaction.commit(chunk, List.of(label), options, deadlineNanos),

@@ -1,10 +1,11 @@
 package io.yardmaster.ingest.transaction;
 
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Abort;
@@ -35,16 +36,10 @@ public final class LoadTransaction {
 
   private static final Duration CLEANUP_TIMEOUT = Duration.ofHours(1);
 
-  /** Decides what paces a transaction's version. */
   enum Kind {
-    /** It has waited for the version budget. */
+    /** It has already waited for the rate limiter. */
     GROUP,
-    SINGLE_LOAD,
-    TWO_PHASE_LOAD;
-
-    static Kind ofSingleLoad(CommitOptions options) {
-      return options.twoPhase() ? TWO_PHASE_LOAD : SINGLE_LOAD;
-    }
+    UNGROUPED
   }
 
   private final TransactionContext context;
@@ -56,6 +51,7 @@ public final class LoadTransaction {
   private boolean deletesRows;
   private int chunkCount;
   private boolean ended;
+  private PhaseTimes delayTimes = PhaseTimes.NONE;
   private long writeStartNanos;
   private long commitStartNanos;
 
@@ -162,17 +158,31 @@ public final class LoadTransaction {
               context.guard().checkPartitions(chunk.partitionIds());
               Supplier<CompletableFuture<Void>> write =
                   () -> startWrite(chunk, last, deadlineNanos);
-              return kind == Kind.GROUP
-                  ? write.get()
-                  : context
-                      .gate()
-                      .admitWrite(
-                          Collections2.filter(
-                              chunk.partitionIds(), id -> !writer.getPartitionIds().contains(id)),
-                          kind == Kind.TWO_PHASE_LOAD,
-                          deadlineNanos,
-                          write);
+              return kind == Kind.GROUP ? write.get() : admitWrite(chunk, deadlineNanos, write);
             });
+  }
+
+  /** Starts {@code write} once the partitions that the chunk adds can take another version. */
+  private CompletableFuture<Void> admitWrite(
+      Chunk chunk, long deadlineNanos, Supplier<CompletableFuture<Void>> write) {
+    List<Long> addedIds =
+        chunk.partitionIds().stream().filter(id -> !writer.getPartitionIds().contains(id)).toList();
+    Duration maxDelay =
+        Comparators.min(
+            context.getRemainingTime(deadlineNanos),
+            context.cluster().settings().get(IngestSettings.MAX_LOAD_QUEUE_DELAY));
+    VersionDelay delay = context.limiter().admitUngroupedWrite(addedIds, maxDelay);
+    Duration remainingDelay = context.getRemainingTime(delay.endNanos());
+    CompletableFuture<Void> delayElapsed = new CompletableFuture<>();
+    if (remainingDelay.isZero()) {
+      delayElapsed.complete(null);
+    } else {
+      delayTimes = delayTimes.plus(LoadPhase.ofDelay(delay), remainingDelay.toNanos());
+      context.loop().schedule(remainingDelay, () -> delayElapsed.complete(null));
+    }
+    return delayElapsed
+        .thenCompose(_ -> write.get())
+        .whenComplete((_, _) -> context.limiter().finishUngroupedWrite(addedIds));
   }
 
   private CompletableFuture<Void> startWrite(Chunk chunk, boolean last, long deadlineNanos) {
@@ -278,7 +288,7 @@ public final class LoadTransaction {
     }
     context.guard().recordCommit(status.getPartitionsList());
     PhaseTimes times =
-        PhaseTimes.NONE
+        delayTimes
             .plus(LoadPhase.WRITE, commitStartNanos - writeStartNanos)
             .plus(LoadPhase.COMMIT, context.getElapsedNanos(commitStartNanos));
     return new CommitDecision(

@@ -204,8 +204,9 @@ final class NodeWriter {
   }
 
   private void recordResult(ReplicaWrite replica, ReplicaResult result) {
-    context.observer().observeReplica(replica.partitionId, nodeId, result);
-    context.gate().observeReplica(replica.partitionId, nodeId, result);
+    if (result.getStatus() == Status.OK || result.getStatus() == Status.TOO_MANY_VERSIONS) {
+      context.limiter().recordSample(replica.partitionId, replica.createSample(result));
+    }
     if (result.getStatus() == Status.OK) {
       replica.acknowledgedItemCount++;
     } else if (replica.failure == null) {

@@ -25,8 +25,7 @@ public final class StreamingTransaction {
     this.context = context;
     this.schema = schema;
     this.options = options;
-    transaction =
-        LoadTransaction.begin(context, LoadTransaction.Kind.ofSingleLoad(options), schema);
+    transaction = LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema);
     previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();

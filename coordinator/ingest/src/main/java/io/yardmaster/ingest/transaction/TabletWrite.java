@@ -1,9 +1,12 @@
 package io.yardmaster.ingest.transaction;
 
+import io.yardmaster.admission.version.ReplicaSample;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
+import io.yardmaster.protocol.ReplicaResult;
+import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteItem;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,13 +22,25 @@ final class TabletWrite {
     final long partitionId;
     final long nodeId;
     final long replicaId;
+    final long visibleVersion;
     int acknowledgedItemCount;
     @Nullable YardmasterException failure;
 
-    ReplicaWrite(long partitionId, long nodeId, long replicaId) {
+    ReplicaWrite(long partitionId, long nodeId, long replicaId, long visibleVersion) {
       this.partitionId = partitionId;
       this.nodeId = nodeId;
       this.replicaId = replicaId;
+      this.visibleVersion = visibleVersion;
+    }
+
+    ReplicaSample createSample(ReplicaResult result) {
+      return new ReplicaSample(
+          nodeId,
+          replicaId,
+          result.getContiguousVersion(),
+          visibleVersion - result.getContiguousVersion(),
+          result.getRowsetCount(),
+          result.getStatus() == Status.TOO_MANY_VERSIONS);
     }
   }
 
@@ -46,7 +61,11 @@ final class TabletWrite {
     layout = partition.layout();
     for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
       ReplicaWrite replica =
-          new ReplicaWrite(partitionId, layout.getNodeId(slot), layout.getReplicaId(slot));
+          new ReplicaWrite(
+              partitionId,
+              layout.getNodeId(slot),
+              layout.getReplicaId(slot),
+              partition.getVisibleTabletVersion(bucket));
       if (!layout.isWritable(slot)) {
         replica.failure =
             new YardmasterException(ErrorCode.REPLICA_UNAVAILABLE, "the replica is quarantined");

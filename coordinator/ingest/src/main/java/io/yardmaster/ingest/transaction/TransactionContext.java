@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Comparators;
+import io.yardmaster.admission.version.VersionRateLimiter;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.IngestSettings;
@@ -26,8 +27,7 @@ public record TransactionContext(
     EventLoop loop,
     Executor workers,
     PartitionGuard guard,
-    VersionGate gate,
-    RowsetObserver observer,
+    VersionRateLimiter limiter,
     AtomicLong backgroundBytes,
     Duration commitTimeout,
     Duration publishTimeout,
@@ -36,19 +36,13 @@ public record TransactionContext(
   /** Fewer bytes of rows take less time to process than to hand to another thread. */
   private static final long MIN_WORKER_BYTES = 64 * 1024;
 
-  public TransactionContext(ClusterContext cluster, EventLoop loop, RowsetObserver observer) {
-    this(cluster, loop, loop, observer);
-  }
-
-  public TransactionContext(
-      ClusterContext cluster, EventLoop loop, Executor workers, RowsetObserver observer) {
+  public TransactionContext(ClusterContext cluster, EventLoop loop, Executor workers) {
     this(
         cluster,
         loop,
         workers,
         new PartitionGuard(cluster.metadata(), cluster.health(), loop),
-        new VersionGate(cluster, loop),
-        observer,
+        new VersionRateLimiter(loop, cluster.meterRegistry()),
         new AtomicLong(),
         cluster.settings().get(IngestSettings.LOAD_COMMIT_TIMEOUT),
         cluster.settings().get(IngestSettings.LOAD_PUBLISH_TIMEOUT),

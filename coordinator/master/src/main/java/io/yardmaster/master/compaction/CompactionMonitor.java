@@ -4,28 +4,27 @@ import io.yardmaster.cluster.proto.ThrottleRequest;
 import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.protocol.GetCountersReply;
 import io.yardmaster.protocol.GetCountersRequest;
 import io.yardmaster.protocol.Status;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
-/** Feeds the {@link CompactionThrottle}. While compaction keeps up, it calls no node. */
+/** Feeds the {@link CompactionState}. While compaction keeps up, it calls no node. */
 public final class CompactionMonitor {
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
 
-  /**
-   * So many nodes are polled besides the starving ones, to tell a slow node from a busy cluster.
-   */
-  private static final int REFERENCE_NODE_COUNT = 16;
+  /** Merges end in steps, so a rate over a shorter time is too imprecise. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(4);
 
   private final Term term;
   private final NodeMonitor nodes;
-  private final CompactionThrottle throttle = new CompactionThrottle();
-  private final Set<Long> starvingNodeIds = new HashSet<>();
+  private final CompactionState state = new CompactionState();
   private long publishedRowsetCount;
   private long updateNanos;
+  private long pollNanos;
 
   public CompactionMonitor(Term term, NodeMonitor nodes) {
     this.term = term;
@@ -34,13 +33,13 @@ public final class CompactionMonitor {
 
   public void start() {
     updateNanos = term.nanoTime();
-    term.scheduleRepeatedly(INTERVAL, this::updateThrottle);
+    pollNanos = updateNanos;
+    term.scheduleRepeatedly(UPDATE_INTERVAL, this::updateBacklog);
+    term.scheduleRepeatedly(POLL_INTERVAL, this::pollNodes);
   }
 
   public ThrottleStatus exchangeStatus(ThrottleRequest request) {
-    throttle.resumeFrom(request.getPrevious());
-    starvingNodeIds.addAll(request.getStarvingNodeIdsList());
-    return throttle.getStatus();
+    return state.exchangeStatus(request);
   }
 
   public void countPublishedRowsets(int rowsetCount) {
@@ -48,38 +47,35 @@ public final class CompactionMonitor {
   }
 
   public NodeCapacities getCapacities() {
-    return throttle.getCapacities();
+    return state.getCapacities();
   }
 
-  private void updateThrottle() {
-    List<Long> liveNodeIds =
-        term.getImage().nodes().keySet().stream().filter(nodes::isAlive).toList();
+  private void updateBacklog() {
     long nowNanos = term.nanoTime();
-    throttle.recordPublishes(
-        publishedRowsetCount, (nowNanos - updateNanos) / 1e9, liveNodeIds, nowNanos);
+    state.recordPublishes(publishedRowsetCount, (nowNanos - updateNanos) / 1e9, listLiveNodeIds());
     publishedRowsetCount = 0;
     updateNanos = nowNanos;
-    boolean isUnderPressure =
-        !starvingNodeIds.isEmpty() || throttle.getStatus().getIntervalSeconds() > 0;
-    for (int index = 0; isUnderPressure && index < liveNodeIds.size(); index++) {
-      long nodeId = liveNodeIds.get(index);
-      boolean isStarving = starvingNodeIds.contains(nodeId);
-      if (isStarving || index < REFERENCE_NODE_COUNT) {
-        pollNode(nodeId, isStarving);
-      }
-    }
-
-    starvingNodeIds.clear();
   }
 
-  private void pollNode(long nodeId, boolean isStarving) {
-    term.callNode(
-        term.newRequest(nodeId).setGetCounters(GetCountersRequest.getDefaultInstance()),
-        INTERVAL,
-        reply -> {
-          if (reply.getStatus() == Status.OK) {
-            throttle.recordCounters(nodeId, reply.getGetCounters(), isStarving, term.nanoTime());
-          }
-        });
+  private void pollNodes() {
+    double elapsedSeconds = (term.nanoTime() - pollNanos) / 1e9;
+    pollNanos = term.nanoTime();
+    Map<Long, GetCountersReply> countersByNodeId = new HashMap<>();
+    for (long nodeId : state.needsCounters() ? listLiveNodeIds() : List.<Long>of()) {
+      term.callNode(
+          term.newRequest(nodeId).setGetCounters(GetCountersRequest.getDefaultInstance()),
+          POLL_INTERVAL,
+          reply -> {
+            if (reply.getStatus() == Status.OK) {
+              countersByNodeId.put(nodeId, reply.getGetCounters());
+            }
+          });
+    }
+    // A later reply would distort its node's rate.
+    term.schedule(UPDATE_INTERVAL, () -> state.recordCounters(countersByNodeId, elapsedSeconds));
+  }
+
+  private List<Long> listLiveNodeIds() {
+    return term.getImage().nodes().keySet().stream().filter(nodes::isAlive).toList();
   }
 }

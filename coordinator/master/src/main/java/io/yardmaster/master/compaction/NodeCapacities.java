@@ -3,16 +3,17 @@ package io.yardmaster.master.compaction;
 import java.util.Map;
 
 /**
- * The rowsets that each node can merge per second. No reply reveals them (P6), so they are known
- * only after a node has been saturated. Immutable.
+ * The rowsets that each node can merge per second. No reply reveals them (P6), so they count as
+ * infinite until a node has been saturated. Immutable.
  *
- * @param typicalCapacity applies to the nodes that have no measurement of their own; 0 if unknown
+ * @param typicalCapacity applies to all nodes but the slow ones
  */
-public record NodeCapacities(double typicalCapacity, Map<Long, Double> capacitiesByNodeId) {
-  public static final NodeCapacities UNKNOWN = new NodeCapacities(0, Map.of());
+public record NodeCapacities(double typicalCapacity, Map<Long, Double> capacitiesBySlowNodeId) {
+  public static final NodeCapacities UNKNOWN =
+      new NodeCapacities(Double.POSITIVE_INFINITY, Map.of());
 
   public boolean isKnown() {
-    return typicalCapacity > 0;
+    return Double.isFinite(typicalCapacity) || !capacitiesBySlowNodeId.isEmpty();
   }
 
   /**
@@ -24,6 +25,6 @@ public record NodeCapacities(double typicalCapacity, Map<Long, Double> capacitie
   }
 
   public double getCapacity(long nodeId) {
-    return capacitiesByNodeId.getOrDefault(nodeId, typicalCapacity);
+    return capacitiesBySlowNodeId.getOrDefault(nodeId, typicalCapacity);
   }
 }

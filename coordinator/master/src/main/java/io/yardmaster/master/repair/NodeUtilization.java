@@ -88,11 +88,7 @@ final class NodeUtilization {
   static NodeUtilization ofWrites(
       MetadataImage image, List<StorageNode> nodes, WriteRates rates, NodeCapacities capacities) {
     NodeUtilization utilization =
-        new NodeUtilization(
-            image,
-            nodes,
-            rates::getRate,
-            capacities.isKnown() ? capacities::getCapacity : _ -> Double.POSITIVE_INFINITY);
+        new NodeUtilization(image, nodes, rates::getRate, capacities::getCapacity);
     utilization.maxLevel =
         Math.max(REBALANCE_UTILIZATION_THRESHOLD, utilization.meanLevel * (1 + WRITE_TOLERANCE));
     utilization.weight = WRITE_WEIGHT;

@@ -119,7 +119,7 @@ final class Rebalancer {
     if (!moves.isEmpty()) {
       logger.info(
           "Rebalancing with nodeCapacity={} moves replicaCount={}",
-          Math.round(cluster.capacities().typicalCapacity()),
+          Math.rint(cluster.capacities().typicalCapacity()),
           moves.size());
     }
     return moves;

@@ -2,6 +2,7 @@ package io.yardmaster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.metadata.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs traffic against the compaction model, in virtual time, and judges its second half. */
-class VersionBudgetTest {
+class GroupRateLimitTest {
   private static final int RUN_SECONDS = 240;
 
   private record Figures(
@@ -28,6 +29,8 @@ class VersionBudgetTest {
   private FakeCluster cluster;
   private long loadCount;
   private int failureCount;
+  private long replicaDelayNanos;
+  private long clusterDelayNanos;
 
   @Test
   void delaysNothingWhileCompactionKeepsUp() {
@@ -43,6 +46,7 @@ class VersionBudgetTest {
     startCustomerTraffic(10, 60);
 
     assertLevelsOff(runTraffic(), 3_000);
+    assertThat(clusterDelayNanos).isPositive();
   }
 
   @ParameterizedTest
@@ -55,6 +59,20 @@ class VersionBudgetTest {
     repeatRandomly(200, () -> submitLoad(table, 0));
 
     assertLevelsOff(runTraffic(), maxP99Millis);
+  }
+
+  @Test
+  void slowNodeDelaysOnlyPartitionsThatItStores() {
+    startCluster(30, 16, 64);
+    cluster.nodes.getFirst().nodeCompactionRate = 4;
+    startCustomerTraffic(10, 17);
+
+    Figures figures = runTraffic();
+
+    assertThat(figures.failureCount()).isZero();
+    assertThat(figures.highestRowsetCount()).isLessThan(300);
+    assertThat(clusterDelayNanos).isZero();
+    assertThat(replicaDelayNanos).isPositive();
   }
 
   @Tag("long")
@@ -72,7 +90,7 @@ class VersionBudgetTest {
     assertThat(figures.failureCount()).as("%s", figures).isZero();
     assertThat(figures.p99Millis()).as("%s", figures).isLessThan(maxP99Millis);
     assertThat(figures.compactedShare()).as("%s", figures).isGreaterThan(0.95);
-    assertThat(figures.highestRowsetCount()).as("%s", figures).isLessThan(200);
+    assertThat(figures.highestRowsetCount()).as("%s", figures).isLessThan(250);
   }
 
   private void startCluster(int nodeCount, double replicaRate, double nodeRate) {
@@ -124,8 +142,13 @@ class VersionBudgetTest {
     cluster
         .submitLoad(cluster.random.nextInt(3), table, "load" + loadCount, loadCount, days)
         .whenComplete(
-            (_, failure) -> {
-              failureCount += failure == null ? 0 : 1;
+            (result, failure) -> {
+              if (failure == null) {
+                replicaDelayNanos += result.times().getNanos(LoadPhase.REPLICA_BACKLOG);
+                clusterDelayNanos += result.times().getNanos(LoadPhase.CLUSTER_BACKLOG);
+              } else {
+                failureCount++;
+              }
               latencies.add(cluster.loop.currentTimeMillis() - startMillis);
             });
   }

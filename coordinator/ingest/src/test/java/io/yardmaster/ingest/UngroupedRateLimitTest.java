@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs loads that need versions of their own against the compaction model, in virtual time. */
-class VersionGateTest {
+class UngroupedRateLimitTest {
   private final FakeCluster cluster = new FakeCluster(3, 3);
   private final Table table = cluster.master.createTable(2, 1, cluster.random);
   private final List<String> refusals = new ArrayList<>();
@@ -29,7 +29,7 @@ class VersionGateTest {
   private int highestRowsetCount;
 
   @ParameterizedTest
-  @CsvSource({"false, 16, 200", "true, 16, 800", "false, 2, 950", "true, 2, 950"})
+  @CsvSource({"false, 16, 250", "true, 16, 250", "false, 2, 400", "true, 2, 400"})
   void admitsWhatReplicasCompactAndStaysBelowRowsetLimit(
       boolean twoPhase, int compactionRate, int maxRowsetCount) {
     cluster.nodes.forEach(node -> node.replicaCompactionRate = compactionRate);
@@ -89,7 +89,7 @@ class VersionGateTest {
   @Test
   void refusesExcessAtOnceAndDelaysNoOtherPartition() {
     List<CompletableFuture<LoadResult>> results =
-        Stream.generate(() -> submitLoad(0, /* twoPhase= */ false, 0)).limit(300).toList();
+        Stream.generate(() -> submitLoad(0, /* twoPhase= */ false, 0)).limit(800).toList();
     CompletableFuture<LoadResult> otherPartition = submitLoad(0, /* twoPhase= */ false, 1);
 
     cluster.loop.advanceMillis(6);

@@ -2,31 +2,33 @@ package io.yardmaster.master.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cluster.proto.ThrottleRequest;
 import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.protocol.GetCountersReply;
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs the throttle against nodes whose publish rate falls as the interval grows. */
-class CompactionThrottleTest {
+/** Runs against nodes whose publish rate falls as the interval grows. */
+class CompactionStateTest {
   private static final int NODE_COUNT = 30;
   private static final List<Long> NODE_IDS = LongStream.range(0, NODE_COUNT).boxed().toList();
 
   private final long[] publishedCounts = new long[NODE_COUNT];
   private final long[] mergedCounts = new long[NODE_COUNT];
-  private CompactionThrottle throttle = new CompactionThrottle();
-  private long nowNanos;
+  private CompactionState state = new CompactionState();
+  private int elapsedSeconds;
 
   @Test
   void holdsPublishRateBelowCapacityOfSaturatedNodes() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
 
-    assertThat(throttle.getStatus().getNodeCapacity()).isBetween(64.0, 65.0);
-    assertThat(getPublishRate(200)).isBetween(54L, 58L);
+    assertThat(getStatus().getNodeCapacity()).isBetween(64.0, 65.0);
+    assertThat(getPublishRate(200)).isBetween(58L, 62L);
   }
 
   @Test
@@ -35,47 +37,60 @@ class CompactionThrottleTest {
 
     runSeconds(15, 20, _ -> 64, this::hasBacklog);
 
-    assertThat(throttle.getStatus().getIntervalSeconds()).isZero();
+    assertThat(getStatus().getIntervalSeconds()).isZero();
   }
 
   @Test
   void restoresIntervalWithinTenSecondsAfterOverload() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
-    double normalInterval = throttle.getStatus().getIntervalSeconds();
+    double normalInterval = getStatus().getIntervalSeconds();
     runSeconds(60, 280, _ -> 64, this::hasBacklog);
 
     runSeconds(10, 200, _ -> 64, this::hasBacklog);
 
-    assertThat(throttle.getStatus().getIntervalSeconds()).isLessThan(1.03 * normalInterval);
+    assertThat(getStatus().getIntervalSeconds()).isLessThan(1.03 * normalInterval);
   }
 
   @Test
   void ignoresUnmergedReplicasOfNodesThatKeepUp() {
     runSeconds(60, 20, _ -> 64, _ -> true);
 
-    assertThat(throttle.getCapacities().isKnown()).isFalse();
-    assertThat(throttle.getStatus().getIntervalSeconds()).isZero();
+    assertThat(state.getCapacities().isKnown()).isFalse();
+    assertThat(getStatus().getIntervalSeconds()).isZero();
   }
 
   @Test
   void measuresOneSlowNodeWithoutDelayingLoads() {
     runSeconds(60, 30, nodeId -> nodeId == 7 ? 5 : 64, this::hasBacklog);
 
-    assertThat(throttle.getCapacities().getCapacity(7)).isBetween(5.0, 5.1);
-    assertThat(throttle.getCapacities().getCapacity(8)).isGreaterThan(30);
-    assertThat(throttle.getStatus().getIntervalSeconds()).isZero();
+    assertThat(state.getCapacities().getCapacity(7)).isBetween(5.0, 5.1);
+    assertThat(state.getCapacities().getCapacity(8)).isGreaterThan(30);
+    assertThat(getStatus().getIntervalSeconds()).isZero();
   }
 
   @Test
   void continuesFromStatusOfEarlierMaster() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
-    ThrottleStatus earlierStatus = throttle.getStatus();
+    ThrottleStatus earlierStatus = getStatus();
 
-    throttle = new CompactionThrottle();
-    throttle.resumeFrom(earlierStatus);
+    state = new CompactionState();
+    state.exchangeStatus(ThrottleRequest.newBuilder().setPrevious(earlierStatus).build());
     runSeconds(5, 200, _ -> 64, _ -> false);
 
-    assertThat(getPublishRate(200)).isBetween(54L, 58L);
+    assertThat(getPublishRate(200)).isBetween(58L, 62L);
+  }
+
+  @Test
+  void delaysNoBurstThatNodesMergeBeforeNextOne() {
+    for (int burst = 0; burst < 20; burst++) {
+      runSeconds(2, 280, _ -> 64, this::hasBacklog);
+      assertThat(getStatus().getIntervalSeconds()).isZero();
+      runSeconds(8, 0, _ -> 64, _ -> false);
+    }
+  }
+
+  private ThrottleStatus getStatus() {
+    return state.exchangeStatus(ThrottleRequest.getDefaultInstance());
   }
 
   private boolean hasBacklog(long nodeId) {
@@ -83,16 +98,16 @@ class CompactionThrottleTest {
   }
 
   private long getPublishRate(int unthrottledRate) {
-    return Math.round(unthrottledRate / (1 + 4 * throttle.getStatus().getIntervalSeconds()));
+    return Math.round(unthrottledRate / (1 + 4 * getStatus().getIntervalSeconds()));
   }
 
   private void runSeconds(
       int secondCount,
       int unthrottledRate,
       LongUnaryOperator getCapacity,
-      LongPredicate isStarving) {
+      LongPredicate isBacklogged) {
     for (int second = 0; second < secondCount; second++) {
-      nowNanos += Duration.ofSeconds(1).toNanos();
+      Map<Long, GetCountersReply> countersByNodeId = new HashMap<>();
       long publishRate = getPublishRate(unthrottledRate);
       for (int node = 0; node < NODE_COUNT; node++) {
         publishedCounts[node] += publishRate;
@@ -103,9 +118,16 @@ class CompactionThrottleTest {
                 .setPublishedRowsetCount(publishedCounts[node])
                 .setCompactedRowsetCount(mergedCounts[node])
                 .build();
-        throttle.recordCounters(node, counters, isStarving.test(node), nowNanos);
+        countersByNodeId.put((long) node, counters);
       }
-      throttle.recordPublishes(publishRate * NODE_COUNT, 1, NODE_IDS, nowNanos);
+      state.exchangeStatus(
+          ThrottleRequest.newBuilder()
+              .addAllBackloggedNodeIds(NODE_IDS.stream().filter(isBacklogged::test).toList())
+              .build());
+      state.recordPublishes(publishRate * NODE_COUNT, 1, NODE_IDS);
+      if (++elapsedSeconds % 4 == 0) {
+        state.recordCounters(countersByNodeId, 4);
+      }
     }
   }
 }

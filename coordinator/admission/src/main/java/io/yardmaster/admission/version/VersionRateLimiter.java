@@ -1,0 +1,160 @@
+package io.yardmaster.admission.version;
+
+import static io.yardmaster.admission.version.VersionDelay.Reason.CLUSTER_BACKLOG;
+import static io.yardmaster.admission.version.VersionDelay.Reason.REPLICA_BACKLOG;
+
+import com.google.common.collect.ImmutableSortedSet;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.admission.RejectedException;
+import io.yardmaster.common.EventLoop;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Tells one coordinator's transactions when they may write. Confined to {@code loop}. */
+public final class VersionRateLimiter {
+  /** The nodes' default max_rowset_count, which applies until a refusal reveals another. */
+  private static final int DEFAULT_ROWSET_LIMIT = 1_000;
+
+  /** After this many cluster delays without a version, no other load is likely to join a group. */
+  private static final int IDLE_DELAY_COUNT = 3;
+
+  private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final EventLoop loop;
+  private final MeterRegistry registry;
+  private final Map<Long, PartitionBacklog> partitionsById = new HashMap<>();
+  private final Map<Long, Integer> rowsetLimitsByNodeId = new HashMap<>();
+  private final Set<Long> backloggedNodeIds = new HashSet<>();
+  private volatile long clusterDelayNanos;
+
+  public VersionRateLimiter(EventLoop loop, MeterRegistry registry) {
+    this.loop = loop;
+    this.registry = registry;
+    Gauge.builder("yardmaster.load.node.interval", () -> clusterDelayNanos / 1e9)
+        .baseUnit("seconds")
+        .register(registry);
+  }
+
+  /** Returns the delay of a group whose first load arrived at {@code arrivalNanos}. */
+  public VersionDelay getGroupDelay(Collection<Long> partitionIds, long arrivalNanos) {
+    VersionDelay delay = VersionDelay.createNone(arrivalNanos);
+    for (long partitionId : partitionIds) {
+      PartitionBacklog partition = trackPartition(partitionId);
+      long intervalNanos = partition.getIntervalNanos(loop.nanoTime());
+      if (intervalNanos > 0) {
+        delay = delay.extendTo(REPLICA_BACKLOG, partition.groupStartNanos + intervalNanos);
+      }
+      // Counting from the arrival saves versions, and does not lengthen the longest wait.
+      if (arrivalNanos - partition.groupStartNanos < IDLE_DELAY_COUNT * clusterDelayNanos) {
+        delay = delay.extendTo(CLUSTER_BACKLOG, arrivalNanos + clusterDelayNanos);
+      }
+    }
+    return delay;
+  }
+
+  public void recordGroupStart(Collection<Long> partitionIds) {
+    partitionIds.forEach(id -> trackPartition(id).groupStartNanos = loop.nanoTime());
+  }
+
+  /**
+   * Reserves a start time for a write that shares its version with no other load. The caller must
+   * call {@link #finishUngroupedWrite}. The cluster's delay would save no version, and does not
+   * apply.
+   *
+   * @throws RejectedException if the delay exceeds {@code maxDelay}, or a replica is nearly full
+   */
+  public VersionDelay admitUngroupedWrite(Collection<Long> partitionIds, Duration maxDelay) {
+    long nowNanos = loop.nanoTime();
+    List<PartitionBacklog> partitions = partitionIds.stream().map(this::trackPartition).toList();
+    VersionDelay delay = VersionDelay.createNone(nowNanos);
+    for (PartitionBacklog partition : partitions) {
+      if (!partition.acceptsUngroupedWrite(nowNanos)) {
+        throw rejectWrite(
+            RejectedException.Reason.EXHAUSTED,
+            "the unmerged and pre-committed rowsets of a partition are near the nodes' max_rowset_count");
+      }
+      delay =
+          delay.extendTo(
+              REPLICA_BACKLOG,
+              partition.ungroupedStartNanos + partition.getIntervalNanos(nowNanos));
+    }
+    if (delay.getNanosAfter(nowNanos) > maxDelay.toNanos()) {
+      throw rejectWrite(
+          RejectedException.Reason.QUEUE_DELAY,
+          "a partition gets versions faster than it compacts them, so the load would wait delayMillis=%d, but its timeout and max_load_queue_delay allow %d"
+              .formatted(delay.getNanosAfter(nowNanos) / 1_000_000, maxDelay.toMillis()));
+    }
+    for (PartitionBacklog partition : partitions) {
+      partition.ungroupedStartNanos = delay.endNanos();
+      partition.pendingWriteCount++;
+    }
+    return delay;
+  }
+
+  public void finishUngroupedWrite(Collection<Long> partitionIds) {
+    partitionIds.forEach(id -> trackPartition(id).pendingWriteCount--);
+  }
+
+  /** Returns the number of admitted writes that have not finished, counted once per partition. */
+  public long getPendingWriteCount() {
+    return partitionsById.values().stream()
+        .mapToLong(partition -> partition.pendingWriteCount)
+        .sum();
+  }
+
+  public void recordSample(long partitionId, ReplicaSample sample) {
+    if (trackPartition(partitionId)
+        .recordSample(sample, updateRowsetLimit(sample), loop.nanoTime())) {
+      backloggedNodeIds.add(sample.nodeId());
+    }
+  }
+
+  /** Sets the delay of the master's {@link ClusterBacklog}. */
+  public void setClusterDelay(double delaySeconds) {
+    clusterDelayNanos = (long) (delaySeconds * 1e9);
+  }
+
+  /** Returns the nodes on which a merge was overdue since the last call. */
+  public Set<Long> takeBackloggedNodeIds() {
+    Set<Long> nodeIds = ImmutableSortedSet.copyOf(backloggedNodeIds);
+    backloggedNodeIds.clear();
+    return nodeIds;
+  }
+
+  /** Forgets the partitions that are no longer written, and returns whether none is left. */
+  public boolean evictIdlePartitions() {
+    long sinceNanos = loop.nanoTime() - RETENTION_NANOS;
+    partitionsById.values().removeIf(partition -> partition.isIdleSince(sinceNanos));
+    return partitionsById.isEmpty();
+  }
+
+  private int updateRowsetLimit(ReplicaSample sample) {
+    int limit = rowsetLimitsByNodeId.getOrDefault(sample.nodeId(), DEFAULT_ROWSET_LIMIT);
+    if (sample.isAtRowsetLimit()) {
+      limit = Math.clamp(sample.rowsetCount(), 1, limit);
+      rowsetLimitsByNodeId.put(sample.nodeId(), limit);
+    } else if (sample.rowsetCount() > limit) {
+      limit = DEFAULT_ROWSET_LIMIT;
+      rowsetLimitsByNodeId.remove(sample.nodeId());
+    }
+    return limit;
+  }
+
+  private PartitionBacklog trackPartition(long partitionId) {
+    return partitionsById.computeIfAbsent(
+        partitionId,
+        _ ->
+            new PartitionBacklog(
+                DEFAULT_ROWSET_LIMIT, loop.nanoTime() - RETENTION_NANOS, loop.nanoTime()));
+  }
+
+  private RejectedException rejectWrite(RejectedException.Reason reason, String detail) {
+    return RejectedException.createCounted(registry, "versions", reason, detail);
+  }
+}
