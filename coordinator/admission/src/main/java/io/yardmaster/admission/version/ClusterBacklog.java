@@ -7,7 +7,7 @@ package io.yardmaster.admission.version;
  */
 public final class ClusterBacklog {
   private static final DelayCurve CURVE =
-      new DelayCurve(/* burstBacklog= */ 10, /* maxBacklog= */ 22);
+      new DelayCurve(/* burstBacklog= */ 7, /* maxBacklog= */ 19);
 
   /** The remaining capacity merges the rowsets that a burst has left. */
   private static final double TARGET_UTILIZATION = 0.93;

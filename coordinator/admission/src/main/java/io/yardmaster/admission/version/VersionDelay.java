@@ -9,7 +9,8 @@ public record VersionDelay(Reason reason, long endNanos) {
   /** The backlog that causes a delay. */
   public enum Reason {
     REPLICA_BACKLOG,
-    CLUSTER_BACKLOG
+    CLUSTER_BACKLOG,
+    TRANSACTION_BACKLOG
   }
 
   public static VersionDelay createNone(long arrivalNanos) {

@@ -2,6 +2,7 @@ package io.yardmaster.admission.version;
 
 import static io.yardmaster.admission.version.VersionDelay.Reason.CLUSTER_BACKLOG;
 import static io.yardmaster.admission.version.VersionDelay.Reason.REPLICA_BACKLOG;
+import static io.yardmaster.admission.version.VersionDelay.Reason.TRANSACTION_BACKLOG;
 
 import com.google.common.collect.ImmutableSortedSet;
 import io.micrometer.core.instrument.Gauge;
@@ -21,7 +22,7 @@ public final class VersionRateLimiter {
   /** The nodes' default max_rowset_count, which applies until a refusal reveals another. */
   private static final int DEFAULT_ROWSET_LIMIT = 1_000;
 
-  /** After this many cluster delays without a version, no other load is likely to join a group. */
+  /** After this many delays without a version, no other load is likely to join a group. */
   private static final int IDLE_DELAY_COUNT = 3;
 
   private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
@@ -31,11 +32,13 @@ public final class VersionRateLimiter {
   private final Map<Long, PartitionBacklog> partitionsById = new HashMap<>();
   private final Map<Long, Integer> rowsetLimitsByNodeId = new HashMap<>();
   private final Set<Long> backloggedNodeIds = new HashSet<>();
+  private final TransactionBacklog transactions;
   private volatile long clusterDelayNanos;
 
   public VersionRateLimiter(EventLoop loop, MeterRegistry registry) {
     this.loop = loop;
     this.registry = registry;
+    transactions = new TransactionBacklog(loop.nanoTime());
     Gauge.builder("yardmaster.load.node.interval", () -> clusterDelayNanos / 1e9)
         .baseUnit("seconds")
         .register(registry);
@@ -44,15 +47,21 @@ public final class VersionRateLimiter {
   /** Returns the delay of a group whose first load arrived at {@code arrivalNanos}. */
   public VersionDelay getGroupDelay(Collection<Long> partitionIds, long arrivalNanos) {
     VersionDelay delay = VersionDelay.createNone(arrivalNanos);
+    // Counting from the arrival saves versions, and does not lengthen the longest wait.
+    VersionDelay sharedDelay =
+        delay
+            .extendTo(CLUSTER_BACKLOG, arrivalNanos + clusterDelayNanos)
+            .extendTo(
+                TRANSACTION_BACKLOG, arrivalNanos + transactions.getDelayNanos(loop.nanoTime()));
     for (long partitionId : partitionIds) {
       PartitionBacklog partition = trackPartition(partitionId);
       long intervalNanos = partition.getIntervalNanos(loop.nanoTime());
       if (intervalNanos > 0) {
         delay = delay.extendTo(REPLICA_BACKLOG, partition.groupStartNanos + intervalNanos);
       }
-      // Counting from the arrival saves versions, and does not lengthen the longest wait.
-      if (arrivalNanos - partition.groupStartNanos < IDLE_DELAY_COUNT * clusterDelayNanos) {
-        delay = delay.extendTo(CLUSTER_BACKLOG, arrivalNanos + clusterDelayNanos);
+      if (arrivalNanos - partition.groupStartNanos
+          < IDLE_DELAY_COUNT * sharedDelay.getNanosAfter(arrivalNanos)) {
+        delay = delay.extendTo(sharedDelay.reason(), sharedDelay.endNanos());
       }
     }
     return delay;
@@ -60,6 +69,11 @@ public final class VersionRateLimiter {
 
   public void recordGroupStart(Collection<Long> partitionIds) {
     partitionIds.forEach(id -> trackPartition(id).groupStartNanos = loop.nanoTime());
+  }
+
+  /** Records that the group that started at {@code startNanos} has become visible. */
+  public void recordGroupEnd(long startNanos) {
+    transactions.recordGroup(startNanos, loop.nanoTime());
   }
 
   /**

@@ -129,7 +129,8 @@ public final class GroupCommitter implements LoadCommitter {
             .commitGroup()
             .whenCompleteAsync(
                 (decision, failure) ->
-                    finishGroup(group, failInvalidLoads(group, writer), delay, decision, failure),
+                    finishGroup(
+                        group, failInvalidLoads(group, writer), delay, nowNanos, decision, failure),
                 context.loop());
       }
     }
@@ -162,12 +163,13 @@ public final class GroupCommitter implements LoadCommitter {
       LoadGroup group,
       List<QueuedLoad> loads,
       VersionDelay delay,
+      long startNanos,
       CommitDecision decision,
       @Nullable Throwable thrown) {
     context.loop().checkThread();
     List<QueuedLoad> retries =
         thrown == null
-            ? applyDecision(group, loads, delay, decision)
+            ? applyDecision(group, loads, delay, startNanos, decision)
             : applyFailure(group, loads, YardmasterException.from(thrown));
     TableQueue queue = getQueue(group.getSchema().tableId());
     queue.finishGroup(group);
@@ -177,12 +179,19 @@ public final class GroupCommitter implements LoadCommitter {
 
   /** Returns the loads to write again under a new txn_id (S4). */
   private List<QueuedLoad> applyDecision(
-      LoadGroup group, List<QueuedLoad> loads, VersionDelay delay, CommitDecision decision) {
+      LoadGroup group,
+      List<QueuedLoad> loads,
+      VersionDelay delay,
+      long startNanos,
+      CommitDecision decision) {
     List<QueuedLoad> remaining = new ArrayList<>();
     Optional<CompletableFuture<LoadResult>> sharedResult = decision.findSharedResult();
     if (sharedResult.isPresent()) {
       groupSizes.record(loads.size());
       completeLoads(loads, sharedResult.get(), delay);
+      sharedResult
+          .get()
+          .thenRunAsync(() -> context.limiter().recordGroupEnd(startNanos), context.loop());
       return remaining;
     }
     for (QueuedLoad queued : loads) {

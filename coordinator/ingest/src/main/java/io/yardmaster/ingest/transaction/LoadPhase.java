@@ -14,6 +14,8 @@ public enum LoadPhase {
   REPLICA_BACKLOG,
   /** The rate limiter's delay while all nodes together get more rowsets than they merge. */
   CLUSTER_BACKLOG,
+  /** The rate limiter's delay while many transactions wait for CPU or disk time. */
+  TRANSACTION_BACKLOG,
   /** The wait for earlier groups, the encoding, and failed attempts. */
   QUEUE,
   /** Until a majority of each tablet's replicas has staged the rows. */
@@ -27,6 +29,7 @@ public enum LoadPhase {
     return switch (delay.reason()) {
       case REPLICA_BACKLOG -> REPLICA_BACKLOG;
       case CLUSTER_BACKLOG -> CLUSTER_BACKLOG;
+      case TRANSACTION_BACKLOG -> TRANSACTION_BACKLOG;
     };
   }
 }

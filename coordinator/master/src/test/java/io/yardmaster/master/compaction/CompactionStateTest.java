@@ -83,7 +83,7 @@ class CompactionStateTest {
   @Test
   void delaysNoBurstThatNodesMergeBeforeNextOne() {
     for (int burst = 0; burst < 20; burst++) {
-      runSeconds(2, 280, _ -> 64, this::hasBacklog);
+      runSeconds(2, 250, _ -> 64, this::hasBacklog);
       assertThat(getStatus().getIntervalSeconds()).isZero();
       runSeconds(8, 0, _ -> 64, _ -> false);
     }

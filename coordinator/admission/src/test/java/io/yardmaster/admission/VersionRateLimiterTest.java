@@ -1,0 +1,100 @@
+package io.yardmaster.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.yardmaster.admission.version.ReplicaSample;
+import io.yardmaster.admission.version.VersionDelay;
+import io.yardmaster.admission.version.VersionRateLimiter;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VersionRateLimiterTest {
+  private static final List<Long> PARTITION_IDS = List.of(1L);
+
+  private final ManualClock clock = new ManualClock();
+  private final VersionRateLimiter limiter =
+      new VersionRateLimiter(clock, new SimpleMeterRegistry());
+
+  @Test
+  void delaysOnlyPartitionWhoseReplicaExceedsBurstAllowance() {
+    recordSample(1, 0, 1);
+    recordSample(64, 0, 64);
+    assertThat(getNextDelayMillis()).isZero();
+
+    recordSample(282, 0, 282);
+
+    assertThat(getNextDelayMillis()).isEqualTo(1_000);
+    assertThat(getNextDelay().reason()).isEqualTo(VersionDelay.Reason.REPLICA_BACKLOG);
+    assertThat(limiter.getGroupDelay(List.of(2L), clock.nanoTime()).endNanos())
+        .isEqualTo(clock.nanoTime());
+  }
+
+  @Test
+  void ignoresReplicaWithVersionGapAndRowsetsOfItsClone() {
+    recordSample(1, 0, 1);
+    recordSample(1, 900, 700);
+    assertThat(getNextDelayMillis()).isZero();
+
+    recordSample(901, 0, 901);
+
+    assertThat(getNextDelayMillis()).isZero();
+  }
+
+  @Test
+  void stagedRowsetsRejectUngroupedWritesNearLimitButDelayNoGroup() {
+    recordSample(1, 0, 1);
+    recordSample(1, 0, 750);
+
+    assertThat(getNextDelayMillis()).isZero();
+    assertThatThrownBy(() -> limiter.admitUngroupedWrite(PARTITION_IDS, Duration.ofSeconds(5)))
+        .hasMessageContaining("resource=versions, reason=exhausted");
+    assertThat(limiter.getPendingWriteCount()).isZero();
+  }
+
+  @Test
+  void forgetsRowsetLimitOnceNodeExceedsIt() {
+    limiter.recordSample(1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true));
+    assertThat(getNextDelayMillis()).isEqualTo(4_000);
+    clock.advanceTime(Duration.ofMinutes(2));
+
+    recordSample(21, 0, 21);
+
+    assertThat(getNextDelayMillis()).isZero();
+  }
+
+  @Test
+  void delaysGroupsOnlyWhileManyAreSlow() {
+    limiter.recordGroupEnd(clock.nanoTime() - Duration.ofMinutes(1).toNanos());
+    assertThat(getNextDelayMillis()).isZero();
+
+    for (int group = 0; group < 1_000; group++) {
+      clock.advanceTime(Duration.ofMillis(10));
+      limiter.recordGroupEnd(clock.nanoTime() - Duration.ofMillis(150).toNanos());
+    }
+
+    assertThat(getNextDelayMillis()).isBetween(250L, 300L);
+    assertThat(getNextDelay().reason()).isEqualTo(VersionDelay.Reason.TRANSACTION_BACKLOG);
+    clock.advanceTime(Duration.ofSeconds(2));
+    assertThat(getNextDelayMillis()).isZero();
+  }
+
+  private void recordSample(long contiguousVersion, long versionLag, int rowsetCount) {
+    limiter.recordSample(
+        1,
+        new ReplicaSample(
+            1, 1, contiguousVersion, versionLag, rowsetCount, /* isAtRowsetLimit= */ false));
+  }
+
+  /** Returns the delay of a group that directly follows another. */
+  private VersionDelay getNextDelay() {
+    limiter.recordGroupStart(PARTITION_IDS);
+    return limiter.getGroupDelay(PARTITION_IDS, clock.nanoTime());
+  }
+
+  private long getNextDelayMillis() {
+    return getNextDelay().getNanosAfter(clock.nanoTime()) / 1_000_000;
+  }
+}
