@@ -141,6 +141,17 @@ Seven days have 1.4 million pairs of hub and customer.
 
 A bitmap of values for each group would be far faster on such dense data, but is a second layout. Not built.
 
+## On a small cluster
+
+`--profile end-of-day --nodes 3 --tablets 480 --today-rows 1000000 --queries-per-second 40 --coordinators 1`, one run of 20 s
+for each scenario on the same overloaded VM, without a violation. With `--scenario panels`, the hit rate of all ten panels was
+1.0 on DUPLICATE and on AGGREGATE tables. Their p99 was 17 to 38 ms on the first, and 217 to 284 ms on the second, for every
+panel alike; the cause was not profiled.
+
+With `--scenario large-loads` on the AGGREGATE table, "oldest by hub" had a p99 of 1.9 s, and the other panels at most 155 ms.
+That is probably a used-up reserve, whose scan the panel waits for. Scanning while some reserve is left would hide it, and is
+not done.
+
 ## What is not maintained
 
 - Floating-point sums on UNIQUE and AGGREGATE tables: 1e20 + 1 - 1e20 is 0. On a DUPLICATE table, a DELETE rebuilds
