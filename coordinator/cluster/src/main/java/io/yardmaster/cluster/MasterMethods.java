@@ -15,18 +15,23 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 
 /** The calls that the master answers. All are idempotent; any other coordinator says NOT_MASTER. */
 public final class MasterMethods {
   /** Journals a command, a step of an import, or the commit or abort of a transaction. */
   public static final RpcMethod<JournalRecord, OutcomeReply> PROPOSE =
-      new RpcMethod<>("master.propose", JournalRecord.parser(), OutcomeReply.parser());
+      new RpcMethod<>(
+          "master.propose", JournalRecord.parser(), OutcomeReply.parser(), PeerTrafficClass.COMMIT);
 
   /** Replies with the transaction's state once it is VISIBLE, or at the timeout. */
   public static final RpcMethod<AwaitVisibleRequest, TransactionStatus> AWAIT_VISIBLE =
       new RpcMethod<>(
-          "master.await_visible", AwaitVisibleRequest.parser(), TransactionStatus.parser());
+          "master.await_visible",
+          AwaitVisibleRequest.parser(),
+          TransactionStatus.parser(),
+          PeerTrafficClass.COMMIT);
 
   public static final RpcMethod<CoordinatorStatus, ClusterStatus> HEARTBEAT =
       new RpcMethod<>("master.heartbeat", CoordinatorStatus.parser(), ClusterStatus.parser());

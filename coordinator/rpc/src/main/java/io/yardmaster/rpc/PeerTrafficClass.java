@@ -3,18 +3,31 @@ package io.yardmaster.rpc;
 /** A traffic class between two coordinators. Each has its own connection. */
 public enum PeerTrafficClass {
   /** Raft heartbeats, votes and read barriers, which must not queue behind log entries. */
-  ELECTION,
+  ELECTION(IoThread.RAFT, IoThread.RAFT),
   /** Raft log entries. */
-  REPLICATION,
-  /** Small requests, such as commits. */
-  CONTROL,
-  /** Large requests or replies, such as forwarded loads and snapshot files. */
-  BULK;
+  REPLICATION(IoThread.RAFT, IoThread.RAFT),
+  /** Records for the master to journal, and waits for their visibility. */
+  COMMIT(IoThread.INGEST, IoThread.MASTER),
+  /** Small loads, to the coordinator that groups them. */
+  FORWARD(IoThread.INGEST, IoThread.INGEST),
+  /** Other small requests. */
+  CONTROL(IoThread.SHARED, IoThread.SHARED),
+  /** Large requests or replies, such as snapshot files. */
+  BULK(IoThread.SHARED, IoThread.SHARED);
 
-  /**
-   * Raft's traffic classes have an I/O thread of their own, so that client load causes no election.
-   */
-  public boolean isRaftTraffic() {
-    return this == ELECTION || this == REPLICATION;
+  private final IoThread clientThread;
+  private final IoThread serverThread;
+
+  PeerTrafficClass(IoThread clientThread, IoThread serverThread) {
+    this.clientThread = clientThread;
+    this.serverThread = serverThread;
+  }
+
+  public IoThread getClientThread() {
+    return clientThread;
+  }
+
+  public IoThread getServerThread() {
+    return serverThread;
   }
 }

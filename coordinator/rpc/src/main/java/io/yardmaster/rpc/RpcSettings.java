@@ -37,7 +37,7 @@ public final class RpcSettings {
           "rpc_thread_count",
           0,
           0,
-          "I/O threads for loads, queries and orders; 0 means one per four cores, at least two.");
+          "I/O threads for queries and reports; 0 means one per four cores, at least two.");
   public static final Setting<Long> RPC_MAX_QUEUED_BYTES =
       Setting.ofBytes(
           "rpc_max_queued_bytes",

@@ -5,8 +5,18 @@ package io.yardmaster.rpc;
  * result pages delay neither a publish nor a heartbeat.
  */
 public enum TrafficClass {
-  HEARTBEAT,
-  ORDER,
-  WRITE,
-  QUERY
+  HEARTBEAT(IoThread.HEARTBEAT),
+  ORDER(IoThread.MASTER),
+  WRITE(IoThread.INGEST),
+  QUERY(IoThread.SHARED);
+
+  private final IoThread thread;
+
+  TrafficClass(IoThread thread) {
+    this.thread = thread;
+  }
+
+  public IoThread getThread() {
+    return thread;
+  }
 }

@@ -31,6 +31,7 @@ import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.resultcache.store.ResultCache;
+import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.RpcSettings;
 import io.yardmaster.rpc.netty.NettyTransport;
 import io.yardmaster.server.console.ConsoleRoutes;
@@ -116,7 +117,7 @@ public final class Coordinator implements AutoCloseable {
 
     Coordinator coordinator = new Coordinator(settings);
     try {
-      coordinator.serveClients(coordinator.joinCluster());
+      coordinator.startComponents();
     } catch (RuntimeException e) {
       coordinator.close();
       throw e;
@@ -148,9 +149,13 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private ClusterContext joinCluster() {
+  private void startComponents() {
     MetadataStateMachine stateMachine = new MetadataStateMachine(addComponent(openHistoryStore()));
     NettyTransport transport = addComponent(NettyTransport.start(settings, registry));
+    serveClients(joinCluster(stateMachine, transport), transport);
+  }
+
+  private ClusterContext joinCluster(MetadataStateMachine stateMachine, NettyTransport transport) {
     MetadataJournal<AppliedEntry> journal =
         addComponent(
             RaftJournal.start(
@@ -159,7 +164,7 @@ public final class Coordinator implements AutoCloseable {
     return Master.start(
         new MasterEnvironment(
             limitCatalogToHeap(),
-            addComponent(new ThreadEventLoop("master")),
+            addComponent(transport.createEventLoop(IoThread.MASTER)),
             backgroundExecutor,
             new SecureRandom(),
             stateMachine,
@@ -184,7 +189,7 @@ public final class Coordinator implements AutoCloseable {
     return warmUpEnd.getCount() == 0 && !clientPorts.isDraining();
   }
 
-  private void serveClients(ClusterContext cluster) {
+  private void serveClients(ClusterContext cluster, NettyTransport transport) {
     SqlTextParser parser = new SqlTextParser();
     QueryPlanner planner = new QueryPlanner(parser, settings, registry);
     QueryExecutor executor =
@@ -202,7 +207,7 @@ public final class Coordinator implements AutoCloseable {
         new LoadService(
             cluster,
             admission,
-            addComponent(new ThreadEventLoop("ingest")),
+            addComponent(transport.createEventLoop(IoThread.INGEST)),
             Thread::startVirtualThread,
             new SecureRandom(),
             new QueryTableScanner(executor));

@@ -26,7 +26,10 @@ import java.util.concurrent.CompletableFuture;
 public final class LoadForwarder implements LoadCommitter {
   private static final RpcMethod<ForwardedLoad, ForwardReply> FORWARD =
       new RpcMethod<>(
-          "ingest.forward", ForwardedLoad.parser(), ForwardReply.parser(), PeerTrafficClass.BULK);
+          "ingest.forward",
+          ForwardedLoad.parser(),
+          ForwardReply.parser(),
+          PeerTrafficClass.FORWARD);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   private final TransactionContext context;

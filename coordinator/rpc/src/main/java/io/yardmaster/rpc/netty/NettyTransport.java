@@ -8,15 +8,18 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.Frame;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
+import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
@@ -30,7 +33,6 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -38,10 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/**
- * A coordinator's RPC port and all its outgoing connections. Raft and node heartbeats each have an
- * I/O thread of their own, so that no amount of loads and queries queues in front of them.
- */
+/** A coordinator's RPC port, all its outgoing connections, and each {@link IoThread}. */
 public final class NettyTransport implements StorageClient, PeerClient, PeerServer, AutoCloseable {
   /** For traffic classes with small messages, which no receiver ever pushes back on. */
   private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofSeconds(3);
@@ -53,9 +52,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   private static final int RESOLVER_THREAD_COUNT = 8;
 
   private final HandlerRegistry handlers = new HandlerRegistry();
-  private final EventLoopGroup raftEventLoops = Sockets.createEventLoops("rpc-raft", 1);
-  private final EventLoopGroup heartbeatEventLoops = Sockets.createEventLoops("rpc-heartbeat", 1);
-  private final EventLoopGroup sharedEventLoops;
+  private final Map<IoThread, EventLoopGroup> eventLoops = new EnumMap<>(IoThread.class);
 
   /** Platform threads, because a virtual one would queue behind all client sessions. */
   private final ExecutorService resolverExecutor =
@@ -77,7 +74,9 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
       MeterRegistry registry) {
     this.credentials = credentials;
     maxQueuedBytes = settings.get(RpcSettings.RPC_MAX_QUEUED_BYTES);
-    sharedEventLoops = Sockets.createEventLoops("rpc-io", getThreadCount(settings));
+    for (IoThread thread : IoThread.values()) {
+      eventLoops.put(thread, createEventLoops(thread, settings));
+    }
     for (TrafficClass trafficClass : TrafficClass.values()) {
       storagePools.put(
           trafficClass,
@@ -110,6 +109,12 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     Credentials credentials =
         new Credentials(settings, bindAddress.getAddress().isLoopbackAddress());
     return new NettyTransport(settings, bindAddress, credentials, registry);
+  }
+
+  /** Returns an event loop on {@code thread}. It must be closed before this transport. */
+  public ThreadEventLoop createEventLoop(IoThread thread) {
+    EventLoop loop = getEventLoops(thread).next();
+    return new ThreadEventLoop(loop, loop::inEventLoop);
   }
 
   /** Returns {@code rpc_address} with the port that was bound. */
@@ -160,7 +165,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   /** Closes the port and all connections, and fails their pending calls. */
   @Override
   public void close() {
-    for (EventLoopGroup loops : List.of(sharedEventLoops, heartbeatEventLoops, raftEventLoops)) {
+    for (EventLoopGroup loops : eventLoops.values()) {
       loops
           .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .awaitUninterruptibly();
@@ -197,7 +202,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     return new CallQueue<>(
         new Connector(
             address,
-            (heartbeat ? heartbeatEventLoops : sharedEventLoops).next(),
+            getEventLoops(trafficClass.getThread()).next(),
             resolverExecutor,
             heartbeat ? SHORT_DELIVERY_TIMEOUT : LONG_DELIVERY_TIMEOUT),
         new StorageProtocol(credentials),
@@ -208,16 +213,18 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
     return new CallQueue<>(
         new Connector(
             address,
-            (trafficClass.isRaftTraffic() ? raftEventLoops : sharedEventLoops).next(),
+            getEventLoops(trafficClass.getClientThread()).next(),
             resolverExecutor,
-            trafficClass == PeerTrafficClass.BULK ? LONG_DELIVERY_TIMEOUT : SHORT_DELIVERY_TIMEOUT),
+            trafficClass == PeerTrafficClass.BULK || trafficClass == PeerTrafficClass.FORWARD
+                ? LONG_DELIVERY_TIMEOUT
+                : SHORT_DELIVERY_TIMEOUT),
         new PeerProtocol(credentials, trafficClass),
         maxQueuedBytes);
   }
 
   private int bindPort(InetSocketAddress bindAddress) {
     ChannelFuture binding =
-        Sockets.createServerBootstrap(sharedEventLoops)
+        Sockets.createServerBootstrap(getEventLoops(IoThread.SHARED))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -226,7 +233,10 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
                         .pipeline()
                         .addLast(
                             new ServerHandshakeHandler(
-                                credentials, handlers, raftEventLoops, maxQueuedBytes));
+                                credentials,
+                                handlers,
+                                NettyTransport.this::getEventLoops,
+                                maxQueuedBytes));
                   }
                 })
             .bind(bindAddress)
@@ -252,6 +262,20 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
           "Cannot resolve %s=%s as host:port".formatted(setting.name(), settings.get(setting)),
           e);
     }
+  }
+
+  private EventLoopGroup getEventLoops(IoThread thread) {
+    return requireNonNull(eventLoops.get(thread));
+  }
+
+  private static EventLoopGroup createEventLoops(IoThread thread, Settings settings) {
+    return switch (thread) {
+      case SHARED -> Sockets.createEventLoops("rpc-io", getThreadCount(settings));
+      case RAFT -> Sockets.createEventLoops("rpc-raft", 1);
+      case MASTER -> Sockets.createEventLoops("master", 1);
+      case INGEST -> Sockets.createEventLoops("ingest", 1);
+      case HEARTBEAT -> Sockets.createEventLoops("rpc-heartbeat", 1);
+    };
   }
 
   private static int getThreadCount(Settings settings) {

@@ -2,6 +2,8 @@ package io.yardmaster.rpc.netty;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.PeerTrafficClass;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -17,8 +20,8 @@ import java.security.SecureRandom;
  * Mutual authentication of two coordinators, in which the cluster secret is never sent.
  *
  * <ol>
- *   <li>Client: the greeting, which is {@link #MARKER}, {@link #VERSION}, whether the connection is
- *       a Raft traffic class, and a nonce.
+ *   <li>Client: the greeting, which is {@link #MARKER}, {@link #VERSION}, the thread that should
+ *       serve the connection, and a nonce.
  *   <li>Server: a nonce.
  *   <li>Client: its proof, an HMAC of both messages.
  *   <li>Server: its own proof, only if the client's was right.
@@ -30,10 +33,14 @@ final class PeerHandshake {
 
   private static final byte VERSION = 1;
   private static final int VERSION_OFFSET = 1;
-  private static final int RAFT_TRAFFIC_OFFSET = 2;
+  private static final int SERVER_THREAD_OFFSET = 2;
   private static final int NONCE_OFFSET = 3;
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** By their numbers on the wire. Every release takes an unknown number for {@code SHARED}. */
+  private static final ImmutableList<IoThread> SERVER_THREADS =
+      ImmutableList.of(IoThread.SHARED, IoThread.RAFT, IoThread.MASTER, IoThread.INGEST);
 
   private final HashFunction clusterMac;
   private final byte[] greeting;
@@ -57,7 +64,8 @@ final class PeerHandshake {
 
   static byte[] createGreeting(PeerTrafficClass trafficClass) {
     return Bytes.concat(
-        new byte[] {MARKER, VERSION, (byte) (trafficClass.isRaftTraffic() ? 1 : 0)}, createNonce());
+        new byte[] {MARKER, VERSION, (byte) SERVER_THREADS.indexOf(trafficClass.getServerThread())},
+        createNonce());
   }
 
   static byte[] createNonce() {
@@ -71,8 +79,9 @@ final class PeerHandshake {
         channel, Sockets.allocateFrame(channel.alloc(), message.length).writeBytes(message));
   }
 
-  boolean isRaftTraffic() {
-    return greeting[RAFT_TRAFFIC_OFFSET] == 1;
+  IoThread getServerThread() {
+    return Iterables.get(
+        SERVER_THREADS, Byte.toUnsignedInt(greeting[SERVER_THREAD_OFFSET]), IoThread.SHARED);
   }
 
   void sendProof(Channel channel, Side side) {

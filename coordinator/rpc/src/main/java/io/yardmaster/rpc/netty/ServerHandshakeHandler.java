@@ -16,10 +16,12 @@ import io.yardmaster.protocol.Frame;
 import io.yardmaster.protocol.Frames;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
+import io.yardmaster.rpc.IoThread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ final class ServerHandshakeHandler extends FrameHandler {
 
   private final Credentials credentials;
   private final HandlerRegistry handlers;
-  private final EventLoopGroup raftEventLoops;
+  private final Function<IoThread, EventLoopGroup> eventLoops;
   private final long maxPendingBytes;
 
   private @Nullable PeerHandshake peerHandshake;
@@ -41,11 +43,11 @@ final class ServerHandshakeHandler extends FrameHandler {
   ServerHandshakeHandler(
       Credentials credentials,
       HandlerRegistry handlers,
-      EventLoopGroup raftEventLoops,
+      Function<IoThread, EventLoopGroup> eventLoops,
       long maxPendingBytes) {
     this.credentials = credentials;
     this.handlers = handlers;
-    this.raftEventLoops = raftEventLoops;
+    this.eventLoops = eventLoops;
     this.maxPendingBytes = maxPendingBytes;
   }
 
@@ -118,7 +120,7 @@ final class ServerHandshakeHandler extends FrameHandler {
   private void acceptPeerProof(Channel channel, PeerHandshake handshake, ByteBuf frame) {
     handshake.verifyProof(frame, PeerHandshake.Side.CLIENT);
     requireNonNull(timer).cancel(false);
-    if (!handshake.isRaftTraffic()) {
+    if (handshake.getServerThread() == IoThread.SHARED) {
       startServingPeer(channel, handshake);
       return;
     }
@@ -127,7 +129,8 @@ final class ServerHandshakeHandler extends FrameHandler {
         .deregister()
         .addListener(
             _ ->
-                raftEventLoops
+                eventLoops
+                    .apply(handshake.getServerThread())
                     .register(channel)
                     .addListener(_ -> startServingPeer(channel, handshake)));
   }

@@ -8,7 +8,9 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcException.Reason;
@@ -36,6 +38,26 @@ class PeerTransportTest extends TransportFixture {
   private static final RpcMethod<StringValue, StringValue> METHOD =
       createMethod(PeerTrafficClass.CONTROL);
   private static final StringValue REQUEST = StringValue.of("request");
+
+  @Test
+  void closedEventLoopRunsNoTaskButItsThreadStillServesCalls() {
+    NettyTransport server = startTransport();
+    ThreadEventLoop loop = server.createEventLoop(IoThread.MASTER);
+    RpcMethod<StringValue, StringValue> method = createMethod(PeerTrafficClass.COMMIT);
+    server.register(
+        method,
+        request -> {
+          loop.checkThread();
+          return CompletableFuture.completedFuture(request);
+        });
+
+    loop.close();
+    CompletableFuture<Void> task = CompletableFuture.runAsync(() -> {}, loop);
+    StringValue reply = startTransport().call(server.getAddress(), method, REQUEST, TIMEOUT).join();
+
+    assertThat(reply).isEqualTo(REQUEST);
+    assertThat(task).isNotDone();
+  }
 
   @ParameterizedTest
   @EnumSource(PeerTrafficClass.class)
@@ -72,7 +94,13 @@ class PeerTransportTest extends TransportFixture {
     assertThat(threadNames)
         .singleElement()
         .asString()
-        .startsWith(trafficClass.isRaftTraffic() ? "rpc-raft" : "rpc-io");
+        .startsWith(
+            switch (trafficClass) {
+              case ELECTION, REPLICATION -> "rpc-raft";
+              case COMMIT -> "master";
+              case FORWARD -> "ingest";
+              case CONTROL, BULK -> "rpc-io";
+            });
   }
 
   @ParameterizedTest

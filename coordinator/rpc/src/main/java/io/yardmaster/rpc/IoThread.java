@@ -1,0 +1,18 @@
+package io.yardmaster.rpc;
+
+/**
+ * The thread that serves a connection. An event loop that serves its own connections sends and
+ * receives without waking another thread, and its calls do not queue behind query results.
+ */
+public enum IoThread {
+  /** One of {@code rpc_thread_count} threads. */
+  SHARED,
+  /** Only Raft, so that client load causes no election. */
+  RAFT,
+  /** Also the master's event loop. */
+  MASTER,
+  /** Also the event loop of loads. */
+  INGEST,
+  /** Only heartbeats to storage nodes. */
+  HEARTBEAT
+}
