@@ -22,7 +22,6 @@ public final class Admission {
   /** The budget of {@link ResourceGroup#EXPRESSION_MEMORY}: an eighth of a node's default heap. */
   public static final long EXPRESSION_MEMORY_BYTES = 128 << 20;
 
-  private static final int CACHE_BUILD_CONCURRENCY = 2;
   private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A connection holds up to 32 KiB of headers on the heap, and 128 KiB of its body outside it. */
@@ -97,7 +96,7 @@ public final class Admission {
       case SMALL_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
-      case CACHE_BUILDS -> new Budget(name, "concurrency", CACHE_BUILD_CONCURRENCY, registry);
+      case CACHE_BUILDS -> fromSetting.apply(AdmissionSettings.CACHE_BUILD_CONCURRENCY);
       case MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS -> new Budget(name, "concurrency", 1, registry);
       case EXPRESSION_MEMORY -> new Budget(name, "limitBytes", EXPRESSION_MEMORY_BYTES, registry);
       case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);

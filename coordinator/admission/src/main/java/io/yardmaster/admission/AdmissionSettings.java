@@ -33,7 +33,13 @@ public final class AdmissionSettings {
       Setting.ofBytes(
           "query_result_cache_bytes",
           "8GiB",
-          "The size of the cache of results by fragment, partition and version; at most a quarter of the heap is used. 0 turns off the cache and the sharing of running scans.");
+          "The size of the result cache; at most a quarter of the heap is used. 0 turns off the cache and the sharing of running scans.");
+  public static final Setting<Integer> CACHE_BUILD_CONCURRENCY =
+      Setting.ofInt(
+          "query_result_cache_build_concurrency",
+          24,
+          1,
+          "About how many cores of storage nodes this coordinator uses at once to build maintained results. One build uses at most half.");
   public static final Setting<Integer> SMALL_CONCURRENCY =
       Setting.ofInt(
           "query_small_concurrency",
@@ -86,6 +92,7 @@ public final class AdmissionSettings {
           SPILL_DIRECTORY,
           MAX_SPILL_BYTES,
           RESULT_CACHE_BYTES,
+          CACHE_BUILD_CONCURRENCY,
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,
           EXPORT_CONCURRENCY,

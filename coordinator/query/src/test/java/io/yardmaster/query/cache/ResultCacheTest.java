@@ -160,6 +160,20 @@ class ResultCacheTest {
   }
 
   @Test
+  void limitsTheFragmentsThatBuildsRunAtOnce() {
+    makePartitionsLarge();
+    restartExecutor(AdmissionSettings.CACHE_BUILD_CONCURRENCY, "4");
+    runAndCountScannedTablets(dashboard);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    CompletableFuture<List<String>> rows = fixture.startReader(fixture.openResult(dashboard));
+
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(4);
+    assertThat(fixture.awaitRows(rows))
+        .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+  }
+
+  @Test
   void sharesTheScanOfAnUnmaintainedPlanUntilItsQueryIsCancelled() {
     runAndCountScannedTablets(unmaintainedPlan);
     fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
