@@ -168,6 +168,14 @@ final class PartitionLog {
     return retainedBytes;
   }
 
+  /** Returns the age of the lowest version, or zero if there is none. */
+  Duration getOldestAge() {
+    Map.Entry<Long, Version> oldest = versions.firstEntry();
+    return oldest == null
+        ? Duration.ZERO
+        : Duration.ofNanos(context.loop().nanoTime() - oldest.getValue().arrivalNanos());
+  }
+
   void removeVersionsOlderThan(Duration maxAge) {
     versions.forEach(
         (versionNumber, version) -> {

@@ -1,10 +1,12 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.Collections2;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.metadata.replay.VersionChange;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +29,9 @@ final class PartitionLogs {
       Subscriptions.RENEWAL_INTERVAL.multipliedBy(3);
 
   private static final Duration ABANDONED_WRITE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A burst of large loads evicts its own deltas, rather than others that are this recent. */
+  private static final Duration PROTECTED_AGE = Duration.ofSeconds(15);
 
   /** The rest of the budget is for pushes and reads in progress. */
   private static final int MAX_BUDGET_PERCENT = 75;
@@ -121,18 +126,27 @@ final class PartitionLogs {
         partitionId, _ -> new PartitionLog(context, byteCount -> retainedBytes += byteCount));
   }
 
-  /**
-   * Evicts from the largest log: by age, a busy partition would displace a quiet one's unread
-   * deltas.
-   */
   private void updateReservation() {
     long maxBytes = context.memory().getLimit() * MAX_BUDGET_PERCENT / 100;
     while (retainedBytes > maxBytes || !reservation.tryGrowTo(retainedBytes, 0)) {
-      PartitionLog largest =
-          Collections.max(
-              logsByPartitionId.values(), Comparator.comparingLong(PartitionLog::getRetainedBytes));
-      largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
+      evictOldestVersions();
     }
     reservation.shrinkTo(retainedBytes);
+  }
+
+  /**
+   * Entries in use advance every few seconds, so only recent deltas are needed. Equal shares would
+   * leave the busiest partition less than a second of them, once thousands of quiet ones have logs.
+   */
+  private void evictOldestVersions() {
+    Collection<PartitionLog> logs = logsByPartitionId.values();
+    Duration maxAge = Collections.max(Collections2.transform(logs, PartitionLog::getOldestAge));
+    if (maxAge.compareTo(PROTECTED_AGE) > 0) {
+      logs.forEach(log -> log.removeVersionsOlderThan(maxAge.dividedBy(8).multipliedBy(7)));
+    } else {
+      PartitionLog largest =
+          Collections.max(logs, Comparator.comparingLong(PartitionLog::getRetainedBytes));
+      largest.shrinkTo(largest.getRetainedBytes() / 8 * 7);
+    }
   }
 }

@@ -127,6 +127,7 @@ final class BuildScheduler {
   }
 
   private void queueScan(List<CacheEntry.Claim> claims, ViewScanner scanner) {
+    claims.forEach(claim -> store.beginScan(claim.getEntry()));
     long fragmentCount = Math.min(countFragments(claims), getMaxFragmentCount());
     // Tables share the queue fairly, so that the builds of one do not delay all dashboards.
     var _ =
@@ -134,7 +135,13 @@ final class BuildScheduler {
                 "table " + claims.getFirst().tablets.partition().tableId(),
                 fragmentCount,
                 () -> scanEntries(claims, scanner, buildExecutor, fragmentCount))
-            .whenComplete((_, _) -> claims.forEach(CacheEntry.Claim::abandon));
+            .whenComplete(
+                (_, _) -> {
+                  for (CacheEntry.Claim claim : claims) {
+                    store.endScan(claim.getEntry());
+                    claim.abandon();
+                  }
+                });
   }
 
   /** One build leaves half of the permits to others. */

@@ -72,7 +72,10 @@ final class EntryServer {
     FindEntriesReply.Builder reply = FindEntriesReply.newBuilder();
     if (request.getRelease().equals(RELEASE)) {
       IntStream.range(0, request.getEntriesCount())
-          .filter(index -> findEntry(request.getEntries(index)).isPresent())
+          .filter(
+              index ->
+                  findEntry(request.getEntries(index), request.getIncludesWaitingBuilds())
+                      .isPresent())
           .forEach(reply::addIndexes);
     }
     return reply.build();
@@ -85,7 +88,7 @@ final class EntryServer {
         .awaitImage(image -> image.journalIndex() >= request.getJournalIndex(), IMAGE_TIMEOUT)
         .thenComposeAsync(
             _ ->
-                findEntry(id)
+                findEntry(id, request.getIncludesWaitingBuilds())
                     .orElseThrow(() -> createMissingEntryError(id))
                     .getState(id.getVersion(), Long.MAX_VALUE),
             executor)
@@ -94,10 +97,11 @@ final class EntryServer {
             executor);
   }
 
-  private Optional<CacheEntry> findEntry(EntryId id) {
+  private Optional<CacheEntry> findEntry(EntryId id, boolean includesWaitingBuilds) {
     HashCode fingerprint = HashCode.fromBytes(id.getFingerprint().toByteArray());
     return Optional.ofNullable(store.findEntry(new EntryKey(fingerprint, id.getPartitionId())))
         .filter(entry -> entry.isMaintained() && entry.canServe(id.getVersion()))
+        .filter(entry -> includesWaitingBuilds || !entry.isBuilding() || store.isScanning(entry))
         .filter(entry -> entry.getReservedBytes() <= MAX_STATE_BYTES);
   }
 

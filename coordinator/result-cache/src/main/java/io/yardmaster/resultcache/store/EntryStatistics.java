@@ -69,6 +69,10 @@ final class EntryStatistics {
     return nowNanos - retryNanos < 0;
   }
 
+  synchronized Duration getIdleTime(long nowNanos) {
+    return Duration.ofNanos(nowNanos - lastRequestNanos);
+  }
+
   synchronized boolean isIdle(long nowNanos) {
     return nowNanos - lastRequestNanos > MAX_IDLE_TIME.toNanos();
   }

@@ -1,5 +1,7 @@
 package io.yardmaster.resultcache.store;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.yardmaster.admission.Budget;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -24,6 +26,7 @@ final class EntryStore {
   private final EntryServices services;
   private final Budget memory;
   private final Map<EntryKey, CacheEntry> entries = new ConcurrentHashMap<>();
+  private final Multiset<CacheEntry> scanningEntries = ConcurrentHashMultiset.create();
   private final Object evictionLock = new Object();
 
   // Guarded by this.
@@ -45,6 +48,19 @@ final class EntryStore {
     return entries.computeIfAbsent(
         key,
         _ -> memory.tryReserve(CacheEntry.OVERHEAD_BYTES) ? new CacheEntry(key, services) : null);
+  }
+
+  /** Returns whether the entry's build is queued or running here, and so depends on no peer. */
+  boolean isScanning(CacheEntry entry) {
+    return scanningEntries.contains(entry);
+  }
+
+  void beginScan(CacheEntry entry) {
+    scanningEntries.add(entry);
+  }
+
+  void endScan(CacheEntry entry) {
+    scanningEntries.remove(entry);
   }
 
   List<CacheEntry> listStoredEntries() {

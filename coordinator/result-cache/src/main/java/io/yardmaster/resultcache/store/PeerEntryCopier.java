@@ -50,18 +50,21 @@ final class PeerEntryCopier implements EntryCopier {
     if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
       return completedFuture(Map.of());
     }
-    FindEntriesRequest request =
+    FindEntriesRequest.Builder request =
         FindEntriesRequest.newBuilder()
             .setRelease(EntryServer.RELEASE)
-            .addAllEntries(Lists.transform(claims, PeerEntryCopier::createEntryId))
-            .build();
+            .addAllEntries(Lists.transform(claims, PeerEntryCopier::createEntryId));
     Map<CacheEntry.Claim, CompletableFuture<EntryState>> copies = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> searches = new ArrayList<>();
     for (String address : listPeerAddresses()) {
       searches.add(
           cluster
               .peerClient()
-              .call(address, EntryServer.FIND_ENTRIES, request, FIND_TIMEOUT)
+              .call(
+                  address,
+                  EntryServer.FIND_ENTRIES,
+                  request.setIncludesWaitingBuilds(isLowerAddress(address)).build(),
+                  FIND_TIMEOUT)
               .thenAccept(
                   reply -> {
                     for (int index : reply.getIndexesList()) {
@@ -73,6 +76,10 @@ final class PeerEntryCopier implements EntryCopier {
     }
     return CompletableFuture.allOf(searches.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> copies);
+  }
+
+  private boolean isLowerAddress(String address) {
+    return address.compareTo(ownAddress) < 0;
   }
 
   private List<String> listPeerAddresses() {
@@ -87,6 +94,7 @@ final class PeerEntryCopier implements EntryCopier {
     FetchEntryRequest request =
         FetchEntryRequest.newBuilder()
             .setEntry(createEntryId(claim))
+            .setIncludesWaitingBuilds(isLowerAddress(address))
             .setJournalIndex(image.journalIndex())
             .build();
     return cluster

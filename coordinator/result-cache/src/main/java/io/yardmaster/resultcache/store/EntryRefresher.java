@@ -1,0 +1,50 @@
+package io.yardmaster.resultcache.store;
+
+import io.yardmaster.common.EventLoop;
+import io.yardmaster.metadata.MetadataImage;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Advances the entries that no query has advanced, so that they never need deltas older than a few
+ * seconds. A dashboard that refreshes every five minutes would otherwise find a gap each time.
+ */
+final class EntryRefresher {
+  /** Each call refreshes one of this many groups of partitions, which spreads their reads. */
+  private static final int GROUP_COUNT = 3;
+
+  /** Refreshing an entry is assumed to cost this much, and stops once a scan would be cheaper. */
+  private static final long COST_PER_IDLE_SECOND = 200;
+
+  /** For upserts the nodes look up every changed key, which can take cores. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
+
+  private final EntryStore store;
+  private final EventLoop clock;
+  private final AtomicInteger callCount = new AtomicInteger();
+
+  EntryRefresher(EntryStore store, EventLoop clock) {
+    this.store = store;
+    this.clock = clock;
+  }
+
+  /** Starts to advance the next group of entries to the versions of {@code image}. */
+  void refreshEntries(MetadataImage image) {
+    int group = callCount.getAndUpdate(count -> (count + 1) % GROUP_COUNT);
+    for (CacheEntry entry : store.listStoredEntries()) {
+      if (Math.floorMod(HashCommon.mix(entry.getKey().partitionId()), GROUP_COUNT) == group) {
+        PartitionTablets tablets = entry.findTablets(image);
+        if (tablets != null && isWorthRefreshing(entry, tablets.estimateScanCost())) {
+          var _ = entry.getState(tablets.getVersion(), tablets.estimateScanCost());
+        }
+      }
+    }
+  }
+
+  private boolean isWorthRefreshing(CacheEntry entry, long scanCost) {
+    Duration idleTime = entry.getStatistics().getIdleTime(clock.nanoTime());
+    return idleTime.compareTo(MAX_IDLE_TIME) < 0
+        && idleTime.toSeconds() * COST_PER_IDLE_SECOND < scanCost;
+  }
+}
