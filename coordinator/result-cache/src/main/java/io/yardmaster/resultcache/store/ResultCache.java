@@ -36,6 +36,7 @@ public final class ResultCache {
   private final EntryStore store;
   private final BuildPolicy policy;
   private final BuildScheduler scheduler;
+  private final EntryRefresher refresher;
   private final EntryCompactor compactor;
 
   private ResultCache(CacheEnvironment environment, EntryCopier copier) {
@@ -49,6 +50,7 @@ public final class ResultCache {
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);
+    refresher = new EntryRefresher(store, services.clock());
     policy = new BuildPolicy(store, services.clock());
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services, store);
@@ -100,6 +102,7 @@ public final class ResultCache {
   private void sweepEntries() {
     scheduleSweep();
     store.removeExpiredStates();
+    refresher.refreshEntries(environment.newestImage().get());
     compactor.compactEntries();
   }
 }
