@@ -30,7 +30,7 @@ final class PeerEntryCopier implements EntryCopier {
   private static final Duration FIND_TIMEOUT = Duration.ofMillis(200);
 
   /** It includes the peer's queue and scan. A peer that stops fails a probe much sooner. */
-  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterContext cluster;
   private final DeltaSource deltas;
