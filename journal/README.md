@@ -55,6 +55,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Repeating the Kafka connector's loads](kafka-connector.md)
 - [The version budget](version-budget.md)
 - [What the limit on concurrent groups gains](concurrency-limit.md)
+- [One version rate limiter](version-rate-limiter.md)
 - [Sixty thousand loads a minute, for ten minutes](sustained-rate.md)
 - [Load shapes that the benchmark lacked](load-shapes.md)
 - [UPDATE without lost updates](update-conflicts.md)

@@ -1,5 +1,7 @@
 # What the limit on concurrent groups gains
 
+This describes release 0.1.0. [One rate limiter](version-rate-limiter.md) has since replaced it.
+
 **Problem.** `max_concurrent_load_groups` is meant for nodes that run out of CPU before they run out of compaction.
 [Earlier runs](version-budget.md#a-limit-on-concurrent-groups) were too cold or too light to show whether it helps.
 

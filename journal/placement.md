@@ -95,6 +95,30 @@ Most of the work went into moving less:
 We found no order that makes the node copy live rowsets instead in the last case. Near capacity a trickle of 10 to 20 moves a
 second remains. With full-size tablets the clone limits would bound it, but that is unmeasured.
 
+## A budget for copies
+
+On [large data](large-data-benchmark.md) rebalancing copied 1.2 to 1.7 GB in runs whose loads wrote 3 MB. Every limit counted moves,
+and none their size.
+
+| Option | Verdict |
+|---|---|
+| A setting in bytes a second | No default suits both a laptop and 1.2 PB. |
+| Move first, and repay from later loads | One group of the hottest partition is about 250 MB. |
+| Save up a share of all loaded rows | A backfill would pay for hours of later copying. |
+| **Save up half the loaded rows, only while a move waits for them** | Chosen (7bbf167). It counts rows, because sizes arrive only with reports. |
+
+Moves that improve failure domains, a full disk or replica counts are exempt, so new nodes fill without any load. Decommissioning never
+went through the rebalancer. The cost: an idle cluster keeps uneven sizes until a disk passes its watermark, and a large busy partition
+stays where it is while smaller neighbors move away. Placing tomorrow's empty partitions by their table's write rate would be free, and
+is not built.
+
+On `customer` with small data, 35 s copied 4 MB for 99 loaded at 20,000 loads a minute, and 14 for 187 at 120,000. The hottest table with
+a million rows and saturated nodes copied nothing for 41 MB.
+
+A partition's age was estimated as its versions divided by its rate, so it looked old as soon as the rate fell. The master now notes when
+a partition passes 96 versions, and leaves it for 12 minutes. A unit test covers that; the run in which the rate falls was not repeated.
+From the node's code, the long clones need tiny tablets: only rowsets that were merged into the one at version 1 are copied singly.
+
 ## A wrong turn: ZGC
 
 G1 pauses of 37 to 127 ms on the busy machine suggested ZGC for coordinators. Two runs with it had load p99s of 5 and 6.6 s

@@ -84,4 +84,4 @@ collector's log showed the cause, and `-XX:MaxHeapFreeRatio=100` removed it (7d1
 Three runs at 4,000 a minute that directly followed 60,000 had normal latency and merged 100% of their rowsets, but their highest count
 rose to 278, 172 and 240 in the last 30 s. We did not trace it. The likely cause is the rebalancer, which estimates a partition's age as its
 versions divided by its current rate. When that rate decays, a young partition looks old, is moved, and arrives with one rowset per
-version (C2). The fix would be to journal the time of a partition's first load.
+version (C2). The master now [observes the time instead](placement.md#a-budget-for-copies).

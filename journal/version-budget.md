@@ -1,5 +1,7 @@
 # The version budget
 
+This describes release 0.1.0. [One rate limiter](version-rate-limiter.md) has since replaced it.
+
 **Problem.** Rule P6 limits merges per replica and per node, and no reply reveals either rate. One
 hot table needs a version every 62 ms. At 60,000 loads a minute the nodes' total rate binds, and all
 tables together need about one every 750 ms, which leaves no room for overshoot below a p99 of 1 s.

@@ -54,7 +54,7 @@ class ArchitectureTest {
       consensus,    common rpc
       metadata,     common protocol
       cluster,      common protocol engine rpc consensus metadata
-      master,       common protocol rpc consensus metadata cluster
+      master,       common admission protocol rpc consensus metadata cluster
       ingest,       common admission protocol engine rpc consensus metadata cluster
       sql,          common admission
       planner,      common admission protocol engine sql metadata
