@@ -36,6 +36,7 @@ final class BuildScheduler {
   private final AdmissionQueue queue;
   private final Executor buildExecutor;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
+  private volatile boolean areCopiesDisabled;
 
   BuildScheduler(
       CacheEnvironment environment,
@@ -56,6 +57,10 @@ final class BuildScheduler {
     return Math.clamp(MAX_PLAN_BYTES / definition.computePlanBytes(), 1, MAX_PARTITIONS_PER_SCAN);
   }
 
+  void disableCopies() {
+    areCopiesDisabled = true;
+  }
+
   boolean hasBacklog() {
     return queue.getWaitingCount() > 0;
   }
@@ -68,8 +73,9 @@ final class BuildScheduler {
   /** Builds entries of one definition at the versions of {@code image}. */
   void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
     ViewScanner scanner = scannerFactory.apply(image);
-    if (claims.getFirst().isReplacement) {
-      queueScans(claims, scanner); // A peer's state may be as exhausted as the replaced one.
+    if (claims.getFirst().isReplacement || areCopiesDisabled) {
+      queueScans(
+          claims, scanner); // A peer's state may be as exhausted or wrong as the dropped one.
     } else {
       var _ =
           copier

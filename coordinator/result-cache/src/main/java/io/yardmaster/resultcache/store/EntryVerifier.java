@@ -107,6 +107,7 @@ final class EntryVerifier {
         "A cached result differed from a scan of tableId=%d, partitionId=%d at version=%d, so the result cache was dropped"
             .formatted(
                 tablets.partition().tableId(), tablets.partition().id(), tablets.getVersion());
+    scheduler.disableCopies();
     store.removeAllEntries();
     logger.error(message);
     metrics.differingVerifications.increment();
