@@ -1,0 +1,54 @@
+# Where a load's time goes
+
+## Problem
+
+Four idle fsyncs and round trips take 2.1 ms, and a load took 21 to 25 at the median. Nobody had measured the difference. G16 asks for
+half the release's p50 and p99.
+
+## Profile
+
+Each layer now charges to its own phase the time that the layers below it have not reported (ab4fed2). So the phases add up without a
+shared clock, also across a forward. `--profile customer --seed 61 --seconds 25` on a 32-core VM that lost about one core to its host;
+mean, p50 and p99 in ms:
+
+| Phase | 4,000 a minute, first window | Fourth window | 20,000 a minute |
+|---|---|---|---|
+| Prepare (the read barrier) | 3.7, 2.8, 16 | 2.4, 2.1, 6 | 6.9, 4.3, 39 |
+| Parse | 0.4, 0.4, 1 | 0.4, 0.3, 1 | 0.3, 0.3, 2 |
+| Forward | 2.9, 1.4, 36 | 1.2, 1.1, 7 | 13.6, 3.5, 114 |
+| Queue | 9.1, 1.4, 104 | 5.4, 0.8, 38 | 94, 64, 265 |
+| Write | 9.2, 6.5, 35 | 7.3, 4.8, 29 | 25, 18, 113 |
+| Commit | 8.0, 5.3, 80 | 4.5, 4.0, 10 | 22, 15, 94 |
+| Publish and `Visible` | 11.1, 7.7, 49 | 8.0, 6.0, 39 | 36, 27, 124 |
+| The client's p50, p99 | 38, 244 | 25, 95 | 205, 465 |
+
+The two windows in between ran under profilers and had 36, 242 and 28, 190. In the fourth the coordinators had nice level -15. We cannot
+separate that from the end of compilation, which still took 1.6 cores in the first.
+
+No phase dominates, and JFR shows no hot method. The kernel's scheduler statistics explain more:
+
+- A coordinator thread that wakes up runs for 0.1 to 0.2 ms even if it only passes a message on, and first waits about 0.1 ms for a core.
+- A node's request thread ran for 0.68 ms per wake-up and waited as long again, because scans kept 8 cores busy.
+- The journal's fsync took 0.6 to 0.8 ms at the median, under strace, against 0.17 on the idle disk.
+- Young collections pause each coordinator for 15 to 20 ms every 8 s, so more than 1% of the loads meet one.
+- At 20,000 a minute, half of the latency is not pacing: most other phases take four times as long, for lack of cores.
+
+## What one load costs
+
+For a forwarded load on a follower, whose table's owner is not the master. Wake-ups are counted from the code, one after the other.
+
+| | The protocol forces | Before | Now |
+|---|---|---|---|
+| Wake-ups: HTTP and parsing | 1 | 3 | 3 |
+| Read barrier | 0 | 11 | 6 |
+| Forward and its reply | 0 | 5 | 3 |
+| Write | 2 | 4 | 2 |
+| Call to the master and its reply | 2 | 6 | 2 |
+| Two journal entries | 4 | 20 | 18 |
+| Publish | 2 | 4 | 2 |
+| **Wake-ups in all** | **11** | **53** | **36** |
+| Round trips in series | 5 | 8 | 7 |
+| Fsyncs in series | 4 | 4 | 4 |
+
+In parallel, a transaction makes two calls and two fsyncs on each of its nodes, and six fsyncs in the journal. It had 1.9 loads and about
+180 rowsets; a version counter for each tablet has since reduced those.
