@@ -4,6 +4,7 @@ import com.google.common.collect.Multiset;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.simulator.cluster.ClusterInspector;
+import io.yardmaster.simulator.cluster.DeltaDefect;
 import io.yardmaster.simulator.cluster.FaultInjector;
 import io.yardmaster.simulator.cluster.Scenario;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
@@ -12,6 +13,7 @@ import io.yardmaster.simulator.runtime.Network;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.Violation;
+import io.yardmaster.simulator.workload.DashboardWorkload;
 import io.yardmaster.simulator.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -39,6 +41,7 @@ public final class Simulation {
   private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final Workload workload;
+  private final DashboardWorkload dashboards;
   private final ClusterInspector inspector;
 
   /**
@@ -50,12 +53,13 @@ public final class Simulation {
   public record Result(
       long seed, long fingerprint, Multiset<String> counters, Optional<Violation> violation) {}
 
-  private Simulation(Scheduler scheduler) {
+  private Simulation(Scheduler scheduler, DeltaDefect deltaDefect) {
     this.scheduler = scheduler;
     scenario = Scenario.drawScenario(scheduler);
     scheduler.traceEvent(scenario);
-    cluster = new SimulatedCluster(scheduler, scenario);
+    cluster = new SimulatedCluster(scheduler, scenario, deltaDefect);
     workload = new Workload(scheduler, scenario, cluster);
+    dashboards = new DashboardWorkload(scheduler, cluster);
     inspector = new ClusterInspector(cluster);
   }
 
@@ -63,10 +67,15 @@ public final class Simulation {
    * Runs {@code seed}, and prints every message, record and fault to {@code traceOutput}, if any.
    */
   public static Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    return runSeed(seed, traceOutput, DeltaDefect.NONE);
+  }
+
+  /** {@code deltaDefect} lets a test inject defects between each cache and its deltas. */
+  static Result runSeed(long seed, @Nullable PrintStream traceOutput, DeltaDefect deltaDefect) {
     Scheduler scheduler = new Scheduler(seed, traceOutput);
     Optional<Violation> violation = Optional.empty();
     try {
-      new Simulation(scheduler).runRounds();
+      new Simulation(scheduler, deltaDefect).runRounds();
     } catch (Violation e) {
       violation = Optional.of(e);
     }
@@ -80,9 +89,17 @@ public final class Simulation {
       cluster.destroyNode(cluster.getNodes().getLast());
     }
     runRequests(workload::createTables);
+    boolean hasDashboards = scheduler.drawBoolean(0.4);
+    if (hasDashboards) {
+      runRequests(dashboards::createTable);
+    }
     do {
       runRound();
     } while (scheduler.drawBoolean(0.2));
+    if (hasDashboards) {
+      dashboards.clearCaches();
+      runUntilResolved(dashboards::findReservation);
+    }
     if (scheduler.drawBoolean(0.3)) {
       replaceDisksUnderPrecommits();
     }
@@ -92,6 +109,7 @@ public final class Simulation {
     FaultInjector faults = new FaultInjector(scheduler, scenario, cluster);
     workload.startTraffic(
         scenario.requestInterval(), scheduler.drawElement(List.of(0.0, 0.03, 0.15)));
+    dashboards.startTraffic(scenario.requestInterval());
     faults.startFaults();
     while (cluster.getCommittedImage().featureLevel() < FeatureLevel.HIGHEST
         && scheduler.drawBoolean(0.7)) {
@@ -102,14 +120,16 @@ public final class Simulation {
     scheduler.traceEvent("faults stop");
     faults.stopFaults();
     workload.startTraffic(REPAIR_REQUEST_INTERVAL, 0);
+    dashboards.startTraffic(REPAIR_REQUEST_INTERVAL);
 
     MetadataImage target = cluster.getCommittedImage();
     runUntilResolved(() -> inspector.findUnrepairedTablet(target));
 
     scheduler.traceEvent("traffic stops");
     workload.stopTraffic();
+    dashboards.stopTraffic();
     scheduler.runFor(Network.MAX_DELAY);
-    runUntilResolved(() -> workload.findUnansweredRequest().or(inspector::findLeftover));
+    runUntilResolved(() -> findUnansweredRequest().or(inspector::findLeftover));
     runRequests(workload::createTables);
     runRequests(workload::probeTables);
   }
@@ -140,7 +160,11 @@ public final class Simulation {
 
   private void runRequests(Runnable requests) {
     requests.run();
-    runUntilResolved(workload::findUnansweredRequest);
+    runUntilResolved(this::findUnansweredRequest);
+  }
+
+  private Optional<String> findUnansweredRequest() {
+    return workload.findUnansweredRequest().or(dashboards::findUnansweredRequest);
   }
 
   private void runUntilResolved(Supplier<Optional<String>> problemFinder) {

@@ -43,6 +43,11 @@ class SimulationTest {
             "second phase: every copy lost",
             "journaled pre-commit: shared a version",
             "query: key overwritten",
+            "panel: answered by the cache",
+            "deltas: read",
+            "deltas: gap",
+            "dashboard table: AGGREGATE",
+            "dashboard table: UNIQUE_WITH_SEQUENCE",
             "admin request: HOLD_COMMITS_TABLE_ID",
             "feature level: raised with data");
   }

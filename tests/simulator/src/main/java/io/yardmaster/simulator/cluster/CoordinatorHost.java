@@ -15,12 +15,16 @@ import io.yardmaster.master.Master;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.MemoryStore;
+import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchingTabletScanner;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.delta.DeltaStore;
+import io.yardmaster.resultcache.store.CacheEnvironment;
+import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.simulator.journal.JournalMember;
 import io.yardmaster.simulator.runtime.Host;
+import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.simulator.runtime.VirtualProcess;
 import java.util.concurrent.Executor;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorHost extends Host {
   private final SimulatedCluster cluster;
   private final Settings settings;
+  private final DeltaDefect deltaDefect;
   private @Nullable Services services;
 
   /**
@@ -47,12 +52,18 @@ public final class CoordinatorHost extends Host {
       Admission admission,
       LoadService loads,
       StageDispatcher dispatcher,
-      DeltaSource deltas) {}
+      DeltaSource deltas,
+      ResultCache cache) {}
 
   CoordinatorHost(
-      Scheduler scheduler, String address, Settings settings, SimulatedCluster cluster) {
+      Scheduler scheduler,
+      String address,
+      Settings settings,
+      SimulatedCluster cluster,
+      DeltaDefect deltaDefect) {
     super(scheduler, cluster.getNetwork(), address);
     this.cluster = cluster;
+    this.deltaDefect = deltaDefect;
     this.settings = settings.with(CoordinatorSettings.RPC_ADDRESS, address);
   }
 
@@ -117,6 +128,29 @@ public final class CoordinatorHost extends Host {
             admission,
             loads,
             dispatcher,
-            deltas);
+            deltas,
+            startCache(context, admission, dispatcher, deltas, background));
+  }
+
+  private ResultCache startCache(
+      ClusterContext context,
+      Admission admission,
+      StageDispatcher dispatcher,
+      DeltaSource deltas,
+      Executor background) {
+    EventLoop loop = getProcess().createEventLoop();
+    return ResultCache.start(
+        new CacheEnvironment(
+            settings,
+            context.meterRegistry(),
+            admission,
+            context.metadata()::getImage,
+            new CountingDeltaSource(scheduler, deltas, deltaDefect),
+            image -> DispatchingViewScanner.createDetached(dispatcher, loop, image),
+            loop,
+            background,
+            scheduler.getRandom(),
+            alert -> loop.execute(() -> scheduler.checkRule(false, Rule.S13, "%s", alert))),
+        context);
   }
 }

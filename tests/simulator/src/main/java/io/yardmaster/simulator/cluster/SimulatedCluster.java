@@ -50,6 +50,11 @@ public final class SimulatedCluster implements NodeHost.Peers {
   private final Queue<Runnable> dataOrderListeners = new ArrayDeque<>();
 
   public SimulatedCluster(Scheduler scheduler, Scenario scenario) {
+    this(scheduler, scenario, DeltaDefect.NONE);
+  }
+
+  /** Each result cache reads its deltas through {@code deltaDefect}. */
+  public SimulatedCluster(Scheduler scheduler, Scenario scenario, DeltaDefect deltaDefect) {
     this.scheduler = scheduler;
     this.scenario = scenario;
     network = new Network(scheduler);
@@ -62,7 +67,8 @@ public final class SimulatedCluster implements NodeHost.Peers {
     addresses.forEach(
         address ->
             coordinators.put(
-                address, new CoordinatorHost(scheduler, address, scenario.settings(), this)));
+                address,
+                new CoordinatorHost(scheduler, address, scenario.settings(), this, deltaDefect)));
     coordinators.values().forEach(Host::startIfDead);
   }
 

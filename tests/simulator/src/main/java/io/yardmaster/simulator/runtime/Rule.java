@@ -15,6 +15,7 @@ public enum Rule {
   S8,
   S9,
   S10,
+  S13,
   S14,
   UPSERT_ORDER,
   REPLAY,

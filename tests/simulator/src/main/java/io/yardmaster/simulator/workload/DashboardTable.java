@@ -100,8 +100,9 @@ final class DashboardTable {
             .setType(Types.BIGINT)
             .setNullable(true);
     if (definition.getKeyModel() == KeyModel.AGGREGATE) {
+      // No SUM: a load may wait for a scan of stored sums, which would block the simulation.
       column.setAggregation(
-          scheduler.drawElement(EnumSet.range(Aggregation.SUM, Aggregation.REPLACE_IF_NOT_NULL)));
+          scheduler.drawElement(EnumSet.range(Aggregation.MIN, Aggregation.REPLACE_IF_NOT_NULL)));
     }
     if (scheduler.drawBoolean(0.5)) {
       column
