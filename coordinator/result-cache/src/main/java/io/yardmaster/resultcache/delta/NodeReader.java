@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.admission.Reservation;
@@ -9,6 +10,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.ColumnBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
@@ -85,6 +87,23 @@ final class NodeReader {
   private CompletableFuture<Batch> readKeys(
       Partition partition, KeySeekPlan plan, ReadHints hints) {
     keyCounter.increment(plan.getKeyCount());
+    if (DeltaExperiment.isEnabled("parallel") && plan.getKeyCount() > 2_000) {
+      List<CompletableFuture<List<ColumnBatch>>> parts =
+          Lists.partition(plan.getBuckets(), Math.ceilDiv(plan.getBuckets().size(), 8)).stream()
+              .map(
+                  part ->
+                      scanTablets(
+                          partition, new IntArrayList(part), plan, TabletScanner.Result::batches))
+              .toList();
+      return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+          .thenApplyAsync(
+              _ ->
+                  ColumnRows.decode(
+                          plan.getColumns(),
+                          parts.stream().flatMap(part -> part.join().stream()).toList())
+                      .batch(),
+              context.workers());
+    }
     return scanTablets(
         partition,
         plan.getBuckets(),
