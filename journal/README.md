@@ -73,6 +73,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Queries that can stop a storage node](fragment-limits.md)
 - [The result cache](result-cache.md)
 - [Views: what a cache entry holds, and how it follows changes](views.md)
+- [Deltas: the exact change between two versions of a partition](deltas.md)
 - [The SQL front end](sql-front-end.md)
 - [Decorrelating subqueries](subquery-decorrelation.md)
 - [Conversions: Doris's answer, MySQL's answer, or an error](conversions.md)

@@ -130,10 +130,7 @@ public final class DeltaStore implements DeltaSource {
       return attempts;
     }
 
-    String owner =
-        DeltaExperiment.isEnabled("unshared")
-            ? null
-            : context.findRemoteOwner(range.partitionId()).orElse(null);
+    String owner = context.findRemoteOwner(range.partitionId()).orElse(null);
     if (owner != null) {
       attempts = fetcher.fetchDeltas(owner, range);
     }
@@ -148,7 +145,6 @@ public final class DeltaStore implements DeltaSource {
 
   private void runMaintenance() {
     context.loop().schedule(Subscriptions.RENEWAL_INTERVAL, this::runMaintenance);
-    DeltaExperiment.reloadMode();
     subscriptions.renewLeases();
     logs.removeExpiredEntries(subscriptions::hasSubscriber);
     builder.removeUnusedHints(subscriptions::hasSubscriber);
@@ -175,9 +171,7 @@ public final class DeltaStore implements DeltaSource {
 
     private void addChange(VersionChange change) {
       logs.addChange(change);
-      if (!DeltaExperiment.isEnabled("lazy")) {
-        prefetcher.addChange(change);
-      }
+      prefetcher.addChange(change);
     }
   }
 }

@@ -10,7 +10,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.ColumnBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
@@ -26,6 +25,13 @@ final class NodeReader {
 
   /** Replies, decoded images and deltas exist together. */
   private static final int COPIES_PER_READ = 3;
+
+  /** A node runs a fragment on one thread, so the seeks of a large load are split into several. */
+  private static final int KEYS_PER_SCAN = 1024;
+
+  private static final int MAX_CONCURRENT_SCANS = 8;
+
+  private record ScannedRows(Batch rows, long scannedRowCount) {}
 
   private final DeltaContext context;
   private final TabletScanner scanner;
@@ -87,31 +93,32 @@ final class NodeReader {
   private CompletableFuture<Batch> readKeys(
       Partition partition, KeySeekPlan plan, ReadHints hints) {
     keyCounter.increment(plan.getKeyCount());
-    if (DeltaExperiment.isEnabled("parallel") && plan.getKeyCount() > 2_000) {
-      List<CompletableFuture<List<ColumnBatch>>> parts =
-          Lists.partition(plan.getBuckets(), Math.ceilDiv(plan.getBuckets().size(), 8)).stream()
-              .map(
-                  part ->
-                      scanTablets(
-                          partition, new IntArrayList(part), plan, TabletScanner.Result::batches))
-              .toList();
-      return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-          .thenApplyAsync(
-              _ ->
-                  ColumnRows.decode(
-                          plan.getColumns(),
-                          parts.stream().flatMap(part -> part.join().stream()).toList())
-                      .batch(),
-              context.workers());
-    }
-    return scanTablets(
-        partition,
-        plan.getBuckets(),
-        plan,
-        result -> {
-          hints.setMinPrefixLength(plan.chooseNextPrefixLength(result.scannedRowCount()));
-          return ColumnRows.decode(plan.getColumns(), result.batches()).batch();
-        });
+    IntList buckets = plan.getBuckets();
+    int scanCount = Math.clamp(plan.getKeyCount() / KEYS_PER_SCAN, 1, MAX_CONCURRENT_SCANS);
+    List<CompletableFuture<ScannedRows>> scans =
+        Lists.partition(buckets, Math.max(1, Math.ceilDiv(buckets.size(), scanCount))).stream()
+            .map(
+                part ->
+                    scanTablets(
+                        partition,
+                        new IntArrayList(part),
+                        plan,
+                        result ->
+                            new ScannedRows(
+                                ColumnRows.decode(plan.getColumns(), result.batches()).batch(),
+                                result.scannedRowCount())))
+            .toList();
+
+    return CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              List<ScannedRows> parts = Lists.transform(scans, CompletableFuture::join);
+              long scannedRowCount = parts.stream().mapToLong(ScannedRows::scannedRowCount).sum();
+              hints.setMinPrefixLength(plan.chooseNextPrefixLength(scannedRowCount));
+              return ColumnRows.concatenate(
+                      plan.getColumns(), Lists.transform(parts, ScannedRows::rows))
+                  .batch();
+            });
   }
 
   private <T> CompletableFuture<T> scanTablets(

@@ -43,7 +43,7 @@ final class RowFolder {
 
   /** No scan returns a deleted row, yet its sequence value can reject a later write. */
   static boolean canFold(Table table) {
-    return !table.definition().hasSequenceColumnId() && !DeltaExperiment.isEnabled("unfolded");
+    return !table.definition().hasSequenceColumnId();
   }
 
   /**
