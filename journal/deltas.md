@@ -88,3 +88,5 @@ parallel image reads" has the other designs, and the next one removes them.
 - Signed sums commute, so two exchanged deltas show only in an answer between their versions. `DeltaDefect` injects that.
 - The first simulations hung: a load into a SUM column can block on a scan of the stored sums. So the simulated tables
   have none, and `CachedWritesTest` checks folded sums against real nodes.
+- The logs first could take three quarters of the budget's limit. When other work held the rest, old deltas stayed and new
+  pushes were refused. They now take three quarters of what is available.

@@ -33,13 +33,14 @@ final class PartitionLogs {
   /** A burst of large loads evicts its own deltas, rather than others that are this recent. */
   private static final Duration PROTECTED_AGE = Duration.ofSeconds(15);
 
-  /** The rest of the budget is for pushes and reads in progress. */
+  /** Of the bytes that nothing else holds. The rest lets new pushes and reads start. */
   private static final int MAX_BUDGET_PERCENT = 75;
 
   private final DeltaContext context;
   private final Reservation reservation;
   private final Map<Long, PartitionLog> logsByPartitionId = new ConcurrentHashMap<>();
   private long retainedBytes;
+  private long reservedBytes;
 
   PartitionLogs(DeltaContext context) {
     this.context = context;
@@ -127,11 +128,12 @@ final class PartitionLogs {
   }
 
   private void updateReservation() {
-    long maxBytes = context.memory().getLimit() * MAX_BUDGET_PERCENT / 100;
+    long maxBytes = (reservedBytes + context.memory().getFreeAmount()) * MAX_BUDGET_PERCENT / 100;
     while (retainedBytes > maxBytes || !reservation.tryGrowTo(retainedBytes, 0)) {
       evictOldestVersions();
     }
     reservation.shrinkTo(retainedBytes);
+    reservedBytes = retainedBytes;
   }
 
   /**
