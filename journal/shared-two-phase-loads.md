@@ -56,3 +56,24 @@ a group with other loads.
   transaction precedes a partition's creation. Such a load now waits, and is staged.
 - We meant to point the label at the group's transaction, as for any grouped load. But a manifest derives transactions from labels, so after a recovery Flink's repeated
   commit by `txn_id` would have been "not found".
+
+## Checks
+
+The simulator now draws the size limit, so that a run has staged loads, journaled ones or both. It sends checkpoints whose commits and aborts arrive together.
+
+| Seeded defect | Seeds with a violation, of 60 | Rule |
+|---|---|---|
+| A committed load stays pending | 39 | Mostly S4 |
+| An abort does not return its bytes | 38 | Convergence |
+| Replay accepts a decided pre-commit | 21 | S4 |
+| A load is `VISIBLE` before its group | 17 | Promise 1 |
+| Rows are journaled at level 1 | 17 | S14 |
+| A retry commits without writing, with the master's and replay's checks removed | 6 | Convergence |
+| Second phases share a group with other loads | 3 | S5 |
+| An unknown outcome is reported as a refusal | 1 | Promise 3 |
+| Another load's result is trusted | **0**: its labels are never used both ways | `JournaledPrecommitTest` has the case now |
+| Rows of a purged partition are kept | **0**: refusals are allowed, and the load expires | `TwoPhaseSchemaChangeTest` has the case now |
+| None | 0 of 1,000 | |
+
+On real processes, `random-faults --checkpoint-writers 20` (profile `ci`, seed 31, 150 s, 22 faults) committed all 1,600 loads, with no refusal and no
+violation in 6,388 answers. Flink's connector, with eight writers and a killed master, loaded every id once, in fewer versions than loads.
