@@ -84,7 +84,8 @@ parallel image reads" has the other designs, and the next one removes them.
 
 - The simulator runs the cache on every coordinator, and compares each answer with the replicas. Its first 100 seeds
   compared 15,573 answers, with 8,715 reads of deltas and 893 gaps, and found no difference. It did find panels that
-  waited for a peer's copy of an entry, whose timeout was then five minutes.
+  waited for a peer's copy of an entry, whose timeout was then five minutes. After that fix, 200 more seeds
+  compared 29,354 answers without a violation.
 - Signed sums commute, so two exchanged deltas show only in an answer between their versions. `DeltaDefect` injects that.
 - The first simulations hung: a load into a SUM column can block on a scan of the stored sums. So the simulated tables
   have none, and `CachedWritesTest` checks folded sums against real nodes.
