@@ -86,7 +86,7 @@ groups:
           summary: "{{ $value | humanizePercentage }} of loads fail."
           runbook: docs/monitoring.md#loadsfailing
       - alert: YardmasterLoadsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(yardmaster_load_duration_seconds_bucket{status="success"}[5m]))) > 1
+        expr: histogram_quantile(0.99, sum by (le) (rate(yardmaster_load_duration_seconds_bucket{status=~"success|precommitted"}[5m]))) > 1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -20,7 +20,7 @@ unsupportedStatement
   | ('CREATE' | 'DROP' | 'ALTER')
     ( 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'INDEX' | 'JOB' | 'MATERIALIZED' 'VIEW' | 'PROCEDURE' | 'REPOSITORY'
     | 'RESOURCE' | 'ROUTINE' 'LOAD' | 'ROW' 'POLICY' | 'TEMPORARY' | 'TRIGGER' | 'WORKLOAD')
-  | 'ADMIN'? 'SHOW' ('ALTER' | 'BACKUP' | 'EXPORT' | 'FRONTEND' 'CONFIG' | 'PROC' | ('STREAM' | 'ROUTINE')? 'LOAD')
+  | 'ADMIN'? 'SHOW' ('ALTER' | 'BACKUP' | 'EXPORT' | 'FRONTEND' 'CONFIG' | 'PROC' | 'ROUTINE'? 'LOAD')
   ;
 
 // Sessions
@@ -273,7 +273,7 @@ stringList: STRING_LITERAL (',' STRING_LITERAL)*;
 describeStatement: ('DESC' | 'DESCRIBE' | 'EXPLAIN') qualifiedName;
 
 showStatement
-  : 'ADMIN'? 'SHOW' full='FULL'? (catalogListing | clusterListing | serverListing)
+  : 'ADMIN'? 'SHOW' full='FULL'? (catalogListing | clusterListing | serverListing | incidentListing)
     ('LIKE' pattern=STRING_LITERAL | 'WHERE' where=expression)? orderBy? limit?
   ;
 
@@ -297,6 +297,8 @@ clusterListing
   | 'REPLICA' 'DISTRIBUTION' 'FROM' qualifiedName partitionSelection?            #showReplicaDistribution
   | 'DATA' ('FROM' qualifiedName)?                                               #showData
   ;
+
+incidentListing: 'STREAM' 'LOAD' databaseClause? | 'QUERY' profile='PROFILE' path=STRING_LITERAL?;
 
 showTransactionsStatement: 'SHOW' ('TRANSACTION' | 'TRANSACTIONS') databaseClause? ('WHERE' expression)?;
 

@@ -33,6 +33,7 @@ public final class RequestControl {
   private long timeoutNanos;
   private long sliceStartNanos;
   private int yieldCount;
+  private long queueNanos;
   private volatile boolean cancelled;
   private volatile @Nullable Thread waitingThread;
 
@@ -107,6 +108,11 @@ public final class RequestControl {
     return yieldCount;
   }
 
+  /** Returns the time spent in {@link #awaitPermit}. */
+  public Duration getQueueTime() {
+    return Duration.ofNanos(queueNanos);
+  }
+
   public void cancel() {
     cancelled = true;
     LockSupport.unpark(waitingThread);
@@ -164,11 +170,14 @@ public final class RequestControl {
   /** Blocks until {@code permit} is granted, and returns it. Closes it if the wait fails. */
   @CanIgnoreReturnValue
   public Permit awaitPermit(Permit permit) {
+    long waitStartNanos = clock.nanoTime();
     try {
       return awaitResult(permit.getGrant());
     } catch (RuntimeException e) {
       permit.close();
       throw e;
+    } finally {
+      queueNanos += clock.nanoTime() - waitStartNanos;
     }
   }
 

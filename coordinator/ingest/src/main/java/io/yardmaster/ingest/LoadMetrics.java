@@ -10,7 +10,6 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
-import io.yardmaster.metadata.proto.TransactionState;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class LoadMetrics {
   private enum Outcome {
     SUCCESS,
+    PRECOMMITTED,
     LABEL_EXISTS,
     PUBLISH_TIMEOUT,
     FAIL,
@@ -46,7 +46,7 @@ final class LoadMetrics {
   void recordLoad(long durationNanos, @Nullable LoadResult result, @Nullable Throwable failure) {
     Outcome outcome = classifyOutcome(result, failure);
     requireNonNull(timers.get(outcome)).record(durationNanos, TimeUnit.NANOSECONDS);
-    if (result != null && outcome == Outcome.SUCCESS) {
+    if (result != null && (outcome == Outcome.SUCCESS || outcome == Outcome.PRECOMMITTED)) {
       phaseTimers.forEach(
           (phase, timer) -> timer.record(result.times().getNanos(phase), TimeUnit.NANOSECONDS));
     }
@@ -62,6 +62,10 @@ final class LoadMetrics {
     if (result.duplicate()) {
       return Outcome.LABEL_EXISTS;
     }
-    return result.state() == TransactionState.COMMITTED ? Outcome.PUBLISH_TIMEOUT : Outcome.SUCCESS;
+    return switch (result.state()) {
+      case COMMITTED -> Outcome.PUBLISH_TIMEOUT;
+      case PRECOMMITTED -> Outcome.PRECOMMITTED;
+      default -> Outcome.SUCCESS;
+    };
   }
 }

@@ -48,6 +48,9 @@ public enum Feature {
   /** Temporary partitions, and the commands that install and drop them. */
   PARTITION_REPLACEMENT(2),
 
+  /** The calls for a peer's failed loads, query profiles and traffic counters. */
+  DIAGNOSTICS(2),
+
   /** The command {@code PurgeRecycleBin}. */
   PURGE_RECYCLE_BIN(2),
 

@@ -2,6 +2,7 @@ package io.yardmaster.query;
 
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,11 @@ public interface QueryResult extends AutoCloseable {
   /** Makes the current or next {@link #nextBatch} fail with {@code CANCELLED}. Never blocks. */
   void cancel();
 
-  /** Returns the plan with row counts and times, for EXPLAIN ANALYZE. Call after the last batch. */
+  /** Returns the plan with row counts and times, as far as it has run. */
   List<String> describeExecution();
+
+  /** Returns how long the query has waited for admission. */
+  Duration getQueueTime();
 
   /** Cancels unfinished fragments and releases the query's memory. Idempotent. */
   @Override

@@ -6,6 +6,9 @@ import io.yardmaster.ingest.LoadService;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.statement.diagnostics.Diagnostics;
+import io.yardmaster.statement.diagnostics.Incidents;
+import io.yardmaster.statement.diagnostics.TrafficCounters;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.Identity;
@@ -22,6 +25,7 @@ public final class SessionManager {
   private final SessionVariables globalVariables;
   private final StatementDispatcher dispatcher;
   private final StatementRecorder recorder;
+  private final Diagnostics diagnostics;
 
   public SessionManager(
       ClusterContext cluster,
@@ -36,14 +40,16 @@ public final class SessionManager {
     this.admission = admission;
     this.registry = new SessionRegistry(cluster);
     this.globalVariables = SessionVariables.fromSettings(cluster.settings());
+    this.diagnostics = new Diagnostics(new Incidents(cluster, loads), new TrafficCounters());
     this.dispatcher =
         new StatementDispatcher(
             parser,
             registry,
             authenticator.getCodec(),
             new QueryRunner(parser, planner, executor),
-            loads);
-    this.recorder = new StatementRecorder(cluster.settings(), cluster.meterRegistry());
+            loads,
+            diagnostics.incidents());
+    this.recorder = new StatementRecorder(cluster.settings(), cluster.meterRegistry(), diagnostics);
   }
 
   /** Separate from {@link #openSession}, because MySQL sends the id before authentication. */
@@ -56,6 +62,10 @@ public final class SessionManager {
     Session session = new Session(connectionId, identity, globalVariables, disconnectAction);
     registry.addSession(session);
     return new SqlSession(session, registry, cluster, admission, dispatcher, recorder);
+  }
+
+  public Diagnostics getDiagnostics() {
+    return diagnostics;
   }
 
   public Collection<Session> listSessions() {

@@ -89,7 +89,7 @@ public final class SqlSession implements AutoCloseable {
           e instanceof EngineException failure
               ? EngineErrors.translateFailure(failure)
               : YardmasterException.from(e);
-      recorder.recordStatement(context, 0, error.getCode());
+      recorder.recordStatement(context, 0, error);
       throw StatementRedactor.redactError(error, request.text().sql());
     }
   }

@@ -27,6 +27,7 @@ import io.yardmaster.statement.command.AlterTableStatement;
 import io.yardmaster.statement.command.CatalogStatements;
 import io.yardmaster.statement.command.ClusterStatements;
 import io.yardmaster.statement.command.CreateViewStatement;
+import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.read.ReadStatements;
 import io.yardmaster.statement.security.CredentialCodec;
@@ -56,13 +57,14 @@ final class StatementDispatcher {
       SessionRegistry sessions,
       CredentialCodec credentialCodec,
       QueryRunner queries,
-      LoadService loads) {
+      LoadService loads,
+      Incidents incidents) {
     this.parser = parser;
     this.credentialCodec = credentialCodec;
     this.queries = queries;
     this.loads = loads;
     this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
-    this.readStatements = new ReadStatements(queries, sessions);
+    this.readStatements = new ReadStatements(queries, sessions, incidents);
   }
 
   StatementResult executeStatement(StatementContext context, ResultSink sink) {

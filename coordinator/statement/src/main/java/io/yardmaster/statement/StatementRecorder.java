@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.statement.diagnostics.Diagnostics;
 import io.yardmaster.statement.security.AuditLog;
 import io.yardmaster.statement.security.StatementRedactor;
 import io.yardmaster.statement.session.StatementContext;
@@ -12,16 +14,18 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports finished statements to the metrics, the audit log and the slow-query log. Thread-safe.
+ * Reports finished statements to the metrics, the logs and the {@link Diagnostics}. Thread-safe.
  */
 final class StatementRecorder {
   private final MeterRegistry registry;
+  private final Diagnostics diagnostics;
   private final Timer queryTimer;
   private final Timer writeTimer;
   private final Duration slowThreshold;
   private final boolean auditsQueries;
 
-  StatementRecorder(Settings settings, MeterRegistry registry) {
+  StatementRecorder(Settings settings, MeterRegistry registry, Diagnostics diagnostics) {
+    this.diagnostics = diagnostics;
     this.registry = registry;
     this.queryTimer = registry.timer("yardmaster.statement.duration", "kind", "query");
     this.writeTimer = registry.timer("yardmaster.statement.duration", "kind", "write");
@@ -29,8 +33,10 @@ final class StatementRecorder {
     this.auditsQueries = settings.get(StatementSettings.AUDIT_QUERIES);
   }
 
-  /** {@code error} is null on success. */
-  void recordStatement(StatementContext context, long rowCount, @Nullable ErrorCode error) {
+  /** {@code failure} is null on success. */
+  void recordStatement(
+      StatementContext context, long rowCount, @Nullable YardmasterException failure) {
+    ErrorCode error = failure == null ? null : failure.getCode();
     Duration duration = context.getElapsedTime();
     if (context.isWrite() || context.getText().isQuery()) {
       (context.isWrite() ? writeTimer : queryTimer).record(duration);
@@ -39,6 +45,7 @@ final class StatementRecorder {
       registry.counter("yardmaster.statement.errors", "code", error.name()).increment();
     }
     boolean isSlow = duration.compareTo(slowThreshold) >= 0;
+    diagnostics.recordStatement(context, rowCount, failure, isSlow);
     boolean isAudited = auditsQueries || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
     // A password cannot be located reliably in text that does not parse.
     if (error == ErrorCode.SYNTAX_ERROR || !(isSlow || isAudited)) {

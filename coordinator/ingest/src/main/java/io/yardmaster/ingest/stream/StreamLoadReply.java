@@ -78,9 +78,18 @@ public record StreamLoadReply(
   }
 
   public Optional<YardmasterException> findFailure(ErrorCode code) {
-    return outcome instanceof Failed(YardmasterException failure) && failure.getCode() == code
+    return findFailure().filter(failure -> failure.getCode() == code);
+  }
+
+  public Optional<YardmasterException> findFailure() {
+    return outcome instanceof Failed(YardmasterException failure)
         ? Optional.of(failure)
         : Optional.empty();
+  }
+
+  /** Returns whether this request's own rows were committed or pre-committed. */
+  public boolean isLoaded() {
+    return outcome instanceof Finished(LoadResult result) && !result.duplicate();
   }
 
   public boolean isRetryable() {
@@ -161,9 +170,8 @@ public record StreamLoadReply(
   }
 
   private void writeStatistics(JsonGenerator json) throws IOException {
-    boolean loaded = outcome instanceof Finished(LoadResult result) && !result.duplicate();
     json.writeNumberField("NumberTotalRows", rows.getTotalCount());
-    json.writeNumberField("NumberLoadedRows", loaded ? rows.getValidCount() : 0);
+    json.writeNumberField("NumberLoadedRows", isLoaded() ? rows.getValidCount() : 0);
     json.writeNumberField("NumberFilteredRows", rows.getFilteredCount());
     json.writeNumberField("NumberUnselectedRows", rows.getUnselectedCount());
     json.writeNumberField("LoadBytes", byteCount);

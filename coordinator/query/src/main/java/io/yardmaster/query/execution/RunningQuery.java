@@ -1,7 +1,5 @@
 package io.yardmaster.query.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Permit;
@@ -25,6 +23,7 @@ import io.yardmaster.query.resource.QueryPermit;
 import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.store.ViewScanner;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,12 @@ final class RunningQuery implements QueryResult {
 
   @Override
   public List<String> describeExecution() {
-    return requireNonNull(attempt, "The query has not started").describeExecution();
+    return attempt == null ? List.of() : attempt.describeExecution();
+  }
+
+  @Override
+  public Duration getQueueTime() {
+    return control.getQueueTime();
   }
 
   @Override

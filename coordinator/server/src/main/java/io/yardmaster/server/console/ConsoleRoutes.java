@@ -2,20 +2,25 @@ package io.yardmaster.server.console;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.common.Futures;
 import io.yardmaster.metadata.Database;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.diagnostics.TrafficCounters;
+import io.yardmaster.statement.proto.Incident;
+import io.yardmaster.statement.proto.ListIncidentsRequest;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import java.io.IOException;
@@ -25,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Serves the console. Its files are public; its data, which quotes statements, needs ADMIN_PRIV.
@@ -36,17 +42,14 @@ public final class ConsoleRoutes {
   private static final RpcMethod<Empty, StringValue> GET_ACTIVITY =
       new RpcMethod<>("console.activity", Empty.parser(), StringValue.parser());
 
+  /** Returns {@link TrafficCounters.Totals} as JSON. */
+  private static final RpcMethod<Empty, StringValue> GET_TRAFFIC =
+      new RpcMethod<>("console.traffic", Empty.parser(), StringValue.parser());
+
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_FAILED_LOAD_COUNT = 8;
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
-
-  private record LabelHistory(
-      String state,
-      long txnId,
-      String table,
-      long timeMillis,
-      int partitionCount,
-      String abortReason) {}
 
   private final ClusterContext cluster;
   private final SessionManager sessions;
@@ -57,11 +60,9 @@ public final class ConsoleRoutes {
   }
 
   public void addRoutes(HttpRouter router, BasicAuthentication authentication) {
-    cluster
-        .peerServer()
-        .register(
-            GET_ACTIVITY,
-            _ -> CompletableFuture.supplyAsync(this::encodeActivity, Thread::startVirtualThread));
+    registerMethod(
+        GET_ACTIVITY, () -> Activity.collect(cluster.meterRegistry(), sessions.listSessions()));
+    registerMethod(GET_TRAFFIC, sessions.getDiagnostics().traffic()::getTotals);
     addFile(router, "/", "index.html", "text/html");
     addFile(router, "/console.css", "console.css", "text/css");
     addFile(router, "/console.js", "console.js", "text/javascript");
@@ -72,62 +73,71 @@ public final class ConsoleRoutes {
   /** Takes no read barrier, because an operator needs it most when there is no master. */
   private CompletableFuture<HttpReply> getOverview(HttpCall call, Identity identity) {
     identity.checkGlobalPrivilege(cluster.metadata().getImage(), Privilege.ADMIN_PRIV);
-    Map<String, Activity> activities = new ConcurrentHashMap<>();
-    List<CompletableFuture<Boolean>> requests =
-        cluster.health().getLiveCoordinators().stream()
-            .map(CoordinatorStatus::getRpcAddress)
-            .map(
-                address ->
-                    cluster
-                        .peerClient()
-                        .call(address, GET_ACTIVITY, Empty.getDefaultInstance(), PEER_TIMEOUT)
-                        .thenAccept(reply -> activities.put(address, decodeActivity(reply)))
-                        .handle((_, failure) -> failure == null))
-            .toList();
-    requests.forEach(CompletableFuture::join);
-    return HttpReply.ofSuccess(Overview.collect(cluster, activities)).toFuture();
+    var activities = callCoordinators(GET_ACTIVITY, Activity.class);
+    CompletableFuture<Map<String, TrafficCounters.Totals>> traffic =
+        cluster.metadata().getImage().supports(Feature.DIAGNOSTICS)
+            ? callCoordinators(GET_TRAFFIC, TrafficCounters.Totals.class)
+            : CompletableFuture.completedFuture(Map.of());
+    List<Incident> failedLoads =
+        sessions
+            .getDiagnostics()
+            .incidents()
+            .listIncidents(
+                ListIncidentsRequest.newBuilder().setMaxCount(MAX_FAILED_LOAD_COUNT).build())
+            .join()
+            .getIncidentsList();
+    return HttpReply.ofSuccess(
+            Overview.collect(
+                cluster,
+                activities.join(),
+                traffic.join(),
+                Lists.transform(failedLoads, FailedLoad::fromIncident)))
+        .toFuture();
   }
 
   private CompletableFuture<HttpReply> getLabelHistory(HttpCall call, Identity identity) {
-    return cluster
-        .metadata()
-        .awaitReadBarrier()
-        .thenApplyAsync(
-            image -> {
-              identity.checkGlobalPrivilege(image, Privilege.ADMIN_PRIV);
-              Database database =
-                  image.catalog().getDatabase(call.findQueryParameter("database").orElse(""));
-              TransactionStatus status =
-                  cluster
-                      .metadata()
-                      .findLabel(database.id(), call.findQueryParameter("label").orElse(""))
-                      .map(label -> cluster.metadata().getTransaction(label.getTxnId()))
-                      .orElse(TransactionStatus.getDefaultInstance());
-              return HttpReply.ofSuccess(
-                  new LabelHistory(
-                      status.getState().name(),
-                      status.getTxnId(),
-                      image
-                          .catalog()
-                          .findTable(status.getTableId())
-                          .map(Table::name)
-                          .orElse("(dropped)"),
-                      status.getTimeMillis(),
-                      status.getPartitionsCount(),
-                      status.getAbortReason()));
-            },
-            Thread::startVirtualThread);
+    MetadataImage image = Futures.await(cluster.metadata().awaitReadBarrier());
+    identity.checkGlobalPrivilege(image, Privilege.ADMIN_PRIV);
+    Database database = image.catalog().getDatabase(call.findQueryParameter("database").orElse(""));
+    String label = call.findQueryParameter("label").orElse("").strip();
+    return HttpReply.ofSuccess(
+            LabelHistory.collect(
+                cluster.metadata(), sessions.getDiagnostics().incidents(), database, label))
+        .toFuture();
   }
 
-  private StringValue encodeActivity() {
-    return StringValue.of(
-        JSON.valueToTree(Activity.collect(cluster.meterRegistry(), sessions.listSessions()))
-            .toString());
+  private void registerMethod(RpcMethod<Empty, StringValue> method, Supplier<Object> handler) {
+    cluster
+        .peerServer()
+        .register(
+            method,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> StringValue.of(JSON.valueToTree(handler.get()).toString()),
+                    Thread::startVirtualThread));
   }
 
-  private static Activity decodeActivity(StringValue reply) {
+  /** Returns the replies by RPC address, without the coordinators that did not answer. */
+  private <T> CompletableFuture<Map<String, T>> callCoordinators(
+      RpcMethod<Empty, StringValue> method, Class<T> replyType) {
+    Map<String, T> replies = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            cluster.health().getLiveCoordinators().stream()
+                .map(CoordinatorStatus::getRpcAddress)
+                .map(
+                    address ->
+                        cluster
+                            .peerClient()
+                            .call(address, method, Empty.getDefaultInstance(), PEER_TIMEOUT)
+                            .thenAccept(
+                                reply -> replies.put(address, decodeReply(reply, replyType))))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> replies);
+  }
+
+  private static <T> T decodeReply(StringValue reply, Class<T> type) {
     try {
-      return JSON.readValue(reply.getValue(), Activity.class);
+      return JSON.readValue(reply.getValue(), type);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

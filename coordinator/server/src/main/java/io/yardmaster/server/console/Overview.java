@@ -2,30 +2,50 @@ package io.yardmaster.server.console;
 
 import com.google.common.collect.Maps;
 import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.cluster.ClusterHealth;
 import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.server.load.ConnectorRoutes;
+import io.yardmaster.statement.diagnostics.TrafficCounters;
+import io.yardmaster.statement.support.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that one refresh of the console shows. */
+/**
+ * Everything that one refresh of the console shows.
+ *
+ * @param statusTimeMillis when the master last heard from a node; 0 if unknown
+ */
 record Overview(
     long timeMillis,
+    long statusTimeMillis,
+    String ownName,
+    JournalStatus journal,
     long epoch,
     List<CoordinatorRow> coordinators,
     List<NodeRow> nodes,
     List<TableRow> tables,
-    Repair repair) {
+    Repair repair,
+    List<FailedLoad> failedLoads) {
   /** {@code activity} is null if the coordinator did not answer. */
-  record CoordinatorRow(String name, String address, String role, @Nullable Activity activity) {}
+  record CoordinatorRow(
+      String name,
+      String address,
+      String httpAddress,
+      String role,
+      @Nullable Activity activity,
+      TrafficCounters.@Nullable Totals traffic) {}
 
   record NodeRow(
       String address,
@@ -37,16 +57,27 @@ record Overview(
       long diskAvailableBytes) {}
 
   /** The version counts are sums over the table's partitions. */
-  record TableRow(long id, String name, long visibleVersions, long unpublishedVersions) {}
+  record TableRow(
+      long id, String name, long visibleVersions, long unpublishedVersions, TableDamage damage) {}
 
   record Repair(int pendingTablets, int runningClones, long finishedClones, List<String> alerts) {}
 
-  static Overview collect(ClusterContext cluster, Map<String, Activity> activitiesByAddress) {
+  static Overview collect(
+      ClusterContext cluster,
+      Map<String, Activity> activitiesByAddress,
+      Map<String, TrafficCounters.Totals> trafficByAddress,
+      List<FailedLoad> failedLoads) {
     MetadataImage image = cluster.metadata().getImage();
     ClusterStatus status = cluster.health().getStatus();
     RepairStatus repair = status.getRepair();
     return new Overview(
         System.currentTimeMillis(),
+        status.getNodesList().stream()
+            .mapToLong(NodeStatus::getLastHeartbeatMillis)
+            .max()
+            .orElse(0),
+        cluster.settings().get(CoordinatorSettings.NAME),
+        cluster.health().getJournalStatus(),
         image.epoch(),
         status.getCoordinatorsList().stream()
             .map(
@@ -54,16 +85,21 @@ record Overview(
                     new CoordinatorRow(
                         member.getName(),
                         member.getRpcAddress(),
+                        ConnectorRoutes.getReachableAddress(
+                                member.getHttpAddress(), member.getRpcAddress())
+                            .toString(),
                         getRole(cluster, image, member),
-                        activitiesByAddress.get(member.getRpcAddress())))
+                        activitiesByAddress.get(member.getRpcAddress()),
+                        trafficByAddress.get(member.getRpcAddress())))
             .toList(),
         listNodes(image, status),
-        listTables(image),
+        listTables(image, cluster.health()),
         new Repair(
             repair.getPendingTabletCount(),
             repair.getRunningCloneCount(),
             repair.getFinishedCloneCount(),
-            List.copyOf(repair.getAlertsList())));
+            List.copyOf(repair.getAlertsList())),
+        failedLoads);
   }
 
   private static String getRole(
@@ -97,7 +133,7 @@ record Overview(
     return rows;
   }
 
-  private static List<TableRow> listTables(MetadataImage image) {
+  private static List<TableRow> listTables(MetadataImage image, ClusterHealth health) {
     Map<Long, List<Partition>> partitionsByTable =
         image.partitions().values().stream().collect(Collectors.groupingBy(Partition::tableId));
     List<TableRow> rows = new ArrayList<>();
@@ -114,7 +150,8 @@ record Overview(
                 partitions.stream()
                     .mapToLong(
                         partition -> partition.committedVersion() - partition.visibleVersion())
-                    .sum()));
+                    .sum(),
+                TableDamage.measure(Tables.getPartitions(image, table, List.of()), health)));
       }
     }
     return rows;

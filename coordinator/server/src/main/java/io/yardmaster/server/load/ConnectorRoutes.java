@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.Map;
 
 /** What connectors ask before they load: addresses and schemas. */
-record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
+public record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
   private static final Splitter TYPE_NAME_SPLITTER = Splitter.on('(');
 
   void addRoutes(HttpRouter router, BasicAuthentication authentication) {
@@ -55,7 +55,7 @@ record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
   }
 
   /** Returns the address at which a client reaches a port that may be bound to all interfaces. */
-  static HostAndPort getReachableAddress(String listenAddress, String rpcAddress) {
+  public static HostAndPort getReachableAddress(String listenAddress, String rpcAddress) {
     HostAndPort address = HostAndPort.fromString(listenAddress);
     return InetAddresses.isInetAddress(address.getHost())
             && InetAddresses.forString(address.getHost()).isAnyLocalAddress()

@@ -23,7 +23,10 @@ public final class LoadRoutes {
       ExpressionBinder binder,
       SessionManager sessions) {
     ZoneId timeZone = cluster.settings().get(CoordinatorSettings.TIME_ZONE);
-    new StreamLoadRoutes(cluster, new StreamLoader(cluster.metadata(), loads, binder, timeZone))
+    new StreamLoadRoutes(
+            cluster,
+            new StreamLoader(cluster.metadata(), loads, binder, timeZone),
+            sessions.getDiagnostics())
         .addRoutes(router, authentication);
     new TransactionRoutes(cluster, loads).addRoutes(router, authentication);
     new ConnectorRoutes(cluster.metadata(), cluster.health()).addRoutes(router, authentication);

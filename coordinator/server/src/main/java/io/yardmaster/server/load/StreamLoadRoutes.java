@@ -10,6 +10,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.stream.LoadBody;
+import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.ingest.stream.StreamLoadReply;
 import io.yardmaster.ingest.stream.StreamLoadRequest;
 import io.yardmaster.ingest.stream.StreamLoader;
@@ -17,6 +18,8 @@ import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRouter;
+import io.yardmaster.statement.diagnostics.Diagnostics;
+import io.yardmaster.statement.proto.Incident;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import java.time.Duration;
@@ -34,6 +37,7 @@ final class StreamLoadRoutes {
   private record ErrorLog(String database, String table, String user, String text) {}
 
   private final StreamLoader loader;
+  private final Diagnostics diagnostics;
   private final MetadataView metadata;
   private final HostAndPort ownAddress;
 
@@ -46,7 +50,8 @@ final class StreamLoadRoutes {
           .expireAfterWrite(Duration.ofDays(1))
           .build();
 
-  StreamLoadRoutes(ClusterContext cluster, StreamLoader loader) {
+  StreamLoadRoutes(ClusterContext cluster, StreamLoader loader, Diagnostics diagnostics) {
+    this.diagnostics = diagnostics;
     this.loader = loader;
     metadata = cluster.metadata();
     ownAddress =
@@ -89,7 +94,43 @@ final class StreamLoadRoutes {
     return loader
         .runLoad(request)
         .thenApply(reply -> isRepeated ? reply.withDuplicateAsSuccess() : reply)
-        .thenApply(reply -> toHttpReply(request, reply, call.encrypted()));
+        .thenApply(
+            reply -> {
+              recordLoad(request, identity, reply);
+              return toHttpReply(request, reply, call.encrypted());
+            });
+  }
+
+  private void recordLoad(StreamLoadRequest request, Identity identity, StreamLoadReply reply) {
+    RowReport rows = reply.rows();
+    if (reply.isLoaded()) {
+      metadata
+          .getImage()
+          .catalog()
+          .findTable(request.database(), request.table())
+          .ifPresent(
+              table ->
+                  diagnostics
+                      .traffic()
+                      .countLoad(table.id(), rows.getValidCount(), reply.twoPhase()));
+    }
+    StreamLoadReply.Timing timing = reply.timing();
+    reply
+        .findFailure()
+        .ifPresent(
+            failure ->
+                diagnostics.recordFailedLoad(
+                    identity,
+                    failure,
+                    Incident.newBuilder()
+                        .setId(reply.label())
+                        .setDatabase(request.database())
+                        .setTable(request.table())
+                        .setDurationMillis(
+                            timing.beginMillis() + timing.readMillis() + timing.commitMillis())
+                        .setRowCount(rows.getTotalCount())
+                        .setFilteredRowCount(rows.getFilteredCount())
+                        .setDetails(rows.formatErrorLog())));
   }
 
   private HttpReply toHttpReply(

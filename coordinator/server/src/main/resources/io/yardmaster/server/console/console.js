@@ -1,5 +1,8 @@
 // Polls /console/overview and renders it. Text from the cluster enters the page only as textContent.
 const REFRESH_MILLIS = 2000;
+const OVERVIEW_TIMEOUT_MILLIS = 4000;
+const LABEL_TIMEOUT_MILLIS = 15000;
+const FAILOVER_NOTICE_MILLIS = 600000;
 const CHART_POINT_COUNT = 60;
 const MAX_ROW_COUNT = 8;
 
@@ -10,7 +13,9 @@ const NODE_METRICS = {
 };
 
 const LABEL_MEANINGS = {
-  UNKNOWN: "No load with this label has committed. It is safe to send it again.",
+  UNKNOWN: "It has not committed, and no reachable coordinator knows of an attempt.",
+  RUNNING: "A coordinator is receiving or committing it.",
+  FAILED: "It has not committed, and can be sent again under the same label.",
   PRECOMMITTED: "Its rows are stored, and wait for the sender's commit or abort.",
   COMMITTED: "Its rows are durable, and will become visible without a retry.",
   VISIBLE: "Its rows are visible. Sending it again changes nothing.",
@@ -18,12 +23,17 @@ const LABEL_MEANINGS = {
 };
 
 const rateHistories = { loads: [], queries: [] };
-let authorization;
+let pollTimer;
+let pollGeneration = 0;
+let labelGeneration = 0;
+let failoverTimeMillis;
 let overview;
 let selectedNodeIndex;
 
 const find = (selector) => document.querySelector(selector);
-const setText = (selector, text) => (find(selector).textContent = text);
+const setText = (selector, text) => updateText(find(selector), text);
+const formatTime = (millis) => new Date(millis).toLocaleString("sv");
+const hasMaster = () => ["LEADER", "FOLLOWER", "OBSERVER"].includes(overview.journal.state);
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 
 function formatMillis(millis) {
@@ -31,11 +41,32 @@ function formatMillis(millis) {
   return millis < 1000 ? `${formatNumber(millis)} ms` : `${formatNumber(millis / 1000)} s`;
 }
 
-async function fetchData(path) {
-  const response = await fetch(path, { headers: { authorization }, signal: AbortSignal.timeout(15000) });
+/** Leaves unchanged text alone, because an assignment clears the selection in it. */
+function updateText(element, text) {
+  if (element.textContent !== String(text)) element.textContent = text;
+}
+
+function containsSelection(element) {
+  const selection = getSelection();
+  return !selection.isCollapsed && element.contains(selection.anchorNode);
+}
+
+async function fetchData(path, timeoutMillis) {
+  const headers = { authorization: sessionStorage.authorization };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMillis) });
   const envelope = await response.json();
-  if (envelope.code !== 0) throw new Error(envelope.data ?? envelope.msg);
+  if (envelope.code !== 0) throw Object.assign(new Error(envelope.data ?? envelope.msg), { status: envelope.code });
   return envelope.data;
+}
+
+/** Returns the rate of one traffic counter, summed over the coordinators. */
+function measureCounter(readCounter, previous) {
+  let count = 0;
+  for (const { address, traffic } of overview.coordinators) {
+    const before = previous.coordinators.find((other) => other.address === address)?.traffic;
+    if (traffic && before) count += Math.max(0, (readCounter(traffic) ?? 0) - (readCounter(before) ?? 0));
+  }
+  return computeRate(count, previous);
 }
 
 /** Sums what `coordinators` served since the overview `previous`. A restart resets the counters. */
@@ -67,8 +98,10 @@ function estimateQuantile(buckets, quantile) {
   return Number(lowerBound) + ((upperBound - lowerBound) * (rank - lowerCount)) / (upperCount - lowerCount);
 }
 
+/** A table stays as it is while text in it is selected. */
 function renderRows(selector, rows) {
   const body = find(selector);
+  if (containsSelection(body)) return;
   body.replaceChildren();
   for (const cells of rows) {
     const row = body.insertRow();
@@ -78,7 +111,9 @@ function renderRows(selector, rows) {
 
 function renderTraffic(kind, previous) {
   const { rate, buckets } = measureTraffic(kind, overview.coordinators, previous);
-  const rates = (rateHistories[kind] = [...rateHistories[kind], rate].slice(-CHART_POINT_COUNT));
+  const history = [...rateHistories[kind], { rate, startMillis: previous.timeMillis }].slice(-CHART_POINT_COUNT);
+  rateHistories[kind] = history;
+  const rates = history.map((point) => point.rate);
   const peakRate = Math.max(...rates);
   const points = rates.map((value, index) => [
     (100 * index) / (rates.length - 1 || 1),
@@ -88,14 +123,22 @@ function renderTraffic(kind, previous) {
   setText(`#${kind} .rate`, formatNumber(rate));
   setText(`#${kind} .p50`, formatMillis(estimateQuantile(buckets, 0.5)));
   setText(`#${kind} .p99`, formatMillis(estimateQuantile(buckets, 0.99)));
-  const seconds = (rates.length * REFRESH_MILLIS) / 1000;
+  const failureRate = measureCounter((traffic) => (kind === "loads" ? traffic.failedLoads : traffic.failedQueries), previous);
+  setText(`#${kind} .failures`, `${formatNumber(failureRate)} failures per second.`);
+  find(`#${kind} .failures`).classList.toggle("failing", failureRate > 0);
+  const seconds = Math.round((overview.timeMillis - history[0].startMillis) / 1000);
   setText(`#${kind} .caption`, `Rate over the last ${seconds} s, from 0 to ${formatNumber(peakRate)}`);
+}
+
+function describeRole(member) {
+  if (!member.activity) return "unreachable";
+  return member.role === "master" && !hasMaster() ? "former master" : member.role;
 }
 
 function renderCoordinators(previous) {
   renderRows("#coordinators", overview.coordinators.map((member) => [
     member.name || member.address,
-    member.activity ? member.role : "unreachable",
+    describeRole(member),
     formatNumber(measureTraffic("loads", [member], previous).rate),
     formatNumber(measureTraffic("queries", [member], previous).rate),
   ]));
@@ -104,10 +147,25 @@ function renderCoordinators(previous) {
 function renderTables(previous) {
   const previousVersions = new Map(previous.tables.map((table) => [table.id, table.visibleVersions]));
   const tables = overview.tables
-    .map((table) => ({ ...table, rate: computeRate(table.visibleVersions - previousVersions.get(table.id), previous) }))
-    .sort((a, b) => b.rate + b.unpublishedVersions - (a.rate + a.unpublishedVersions))
+    .map((table) => {
+      const [loads, rows, queries] = ["loads", "rows", "queries"]
+        .map((name) => measureCounter((traffic) => traffic.tables[table.id]?.[name], previous));
+      const versions = computeRate(table.visibleVersions - previousVersions.get(table.id), previous);
+      return { ...table, loads, rows, queries, versions };
+    })
+    .sort((a, b) => isStalled(b) - isStalled(a) || b.loads + b.queries - (a.loads + a.queries) || b.versions - a.versions)
     .slice(0, MAX_ROW_COUNT);
-  renderRows("#tables", tables.map((table) => [table.name, formatNumber(table.rate), table.unpublishedVersions]));
+  renderRows("#tables", tables.map(({ name, loads, rows, queries, versions, unpublishedVersions }) =>
+    [name, ...[loads, rows, queries, versions].map(formatNumber), unpublishedVersions]));
+}
+
+function isStalled(table) {
+  return table.unpublishedVersions > 0 && table.versions === 0;
+}
+
+function renderFailedLoads() {
+  renderRows("#failed-loads", overview.failedLoads.map(({ reason, label, table, user, client, timeMillis }) =>
+    [reason, label, table, `${user} at ${client}`, formatTime(timeMillis)]));
 }
 
 function renderStatements() {
@@ -120,7 +178,8 @@ function renderStatements() {
 }
 
 function describeNode(node) {
-  if (!node.alive) return `${node.address} is dead: ${node.error}`;
+  const causeWithoutClassNames = node.error.replaceAll(/([\w$]+\.)+[\w$]*(Exception|Error):? ?|\w+\(\.\.\) failed[^:]*: /g, "");
+  if (!node.alive) return `${node.address} is dead: ${causeWithoutClassNames || "it does not answer"}`;
   return `${node.address}: ${formatNumber(node.replicaCount)} replicas, ` +
     `highest rowset count ${node.highestRowsetCount}, disk ${NODE_METRICS.disk(node)}% full`;
 }
@@ -144,60 +203,144 @@ function renderNodes() {
   setText("#node-details", selectedNode ? describeNode(selectedNode) : "Select a node for its details.");
 }
 
+function describeDamage({ name, damage }) {
+  const unreadableIds = damage.unreadableCount ? `, such as ${damage.firstUnreadableTabletIds.join(", ")}` : "";
+  return `Tablets of ${name}: ${damage.degradedCount} lack a replica, ${damage.unwritableCount} refuse loads, ` +
+    `${damage.unreadableCount} are unreadable${unreadableIds}.`;
+}
+
+function* listAlerts() {
+  const { coordinators, journal, statusTimeMillis, tables, timeMillis } = overview;
+  if (!hasMaster()) {
+    const age = statusTimeMillis ? `${formatMillis(timeMillis - statusTimeMillis)} old` : "unknown";
+    yield `No master (${journal.state}): ${journal.detail || "an election is running, or a majority is unreachable"}. ` +
+      `The state of nodes, tablets and repair is ${age}.`;
+  }
+  if (timeMillis - failoverTimeMillis < FAILOVER_NOTICE_MILLIS) {
+    yield `A new master began epoch ${overview.epoch} at about ${formatTime(failoverTimeMillis)}.`;
+  }
+  for (const member of coordinators.filter(({ activity }) => !activity)) {
+    yield `${member.name || member.address} is unreachable, so its traffic and failed loads are missing.`;
+  }
+  const damaged = tables
+    .filter(({ damage }) => damage.degradedCount > 0)
+    .sort((a, b) => b.damage.unreadableCount - a.damage.unreadableCount || b.damage.unwritableCount - a.damage.unwritableCount);
+  yield* damaged.slice(0, MAX_ROW_COUNT).map(describeDamage);
+  if (damaged.length > MAX_ROW_COUNT) yield `${damaged.length - MAX_ROW_COUNT} more tables lack replicas.`;
+  yield* overview.repair.alerts;
+}
+
 function renderSummary() {
   const { coordinators, epoch, nodes, repair } = overview;
   const master = coordinators.find((member) => member.role === "master" && member.activity);
   const aliveCount = nodes.filter((node) => node.alive).length;
-  setText("#summary", `Master ${master?.name ?? "unreachable"} · epoch ${epoch} · ${aliveCount} of ${nodes.length} nodes alive`);
+  setText("#summary", hasMaster()
+    ? `Master ${master?.name ?? "unreachable"} · epoch ${epoch} · ${aliveCount} of ${nodes.length} nodes alive`
+    : "No master");
+  find("#storage").classList.toggle("outdated", !hasMaster());
   setText("#repair", `Repair: ${formatNumber(repair.pendingTablets)} tablets pending, ` +
     `${repair.runningClones} clones running, ${formatNumber(repair.finishedClones)} finished in this epoch.`);
-  find("#alerts").replaceChildren(...repair.alerts.map((textContent) =>
-    Object.assign(document.createElement("li"), { textContent })));
+  if (!containsSelection(find("#alerts"))) {
+    find("#alerts").replaceChildren(...Array.from(listAlerts(), (textContent) =>
+      Object.assign(document.createElement("li"), { textContent })));
+  }
 }
 
-async function refreshOverview() {
-  const latest = await fetchData("console/overview");
+function renderOverview(latest) {
   const previous = overview ?? latest;
   overview = latest;
+  if (previous.epoch !== latest.epoch) failoverTimeMillis = latest.timeMillis;
   renderSummary();
   renderNodes();
   renderStatements();
+  renderFailedLoads();
   renderTables(previous);
   renderCoordinators(previous);
-  if (previous !== latest) Object.keys(rateHistories).forEach((kind) => renderTraffic(kind, previous));
+  if (previous !== latest) {
+    Object.keys(rateHistories).forEach((kind) => renderTraffic(kind, previous));
+    setText("#precommits", `${formatNumber(measureCounter((traffic) => traffic.precommits, previous))} pre-commits per second.`);
+  }
   setText("#error", "");
+  find("main").classList.remove("outdated");
+  showPage({ isSignedIn: true });
+}
+
+function renderLostConnection() {
+  const links = overview.coordinators
+    .filter((member) => member.name && member.name !== overview.ownName)
+    .map((member) => Object.assign(document.createElement("a"),
+      { href: `${location.protocol}//${member.httpAddress}/`, textContent: member.name }));
+  find("#error").replaceChildren(
+    `${overview.ownName} has not answered since ${formatTime(overview.timeMillis)}, the time of the figures below.`, ...links);
+  setText("#summary", "Disconnected");
+  find("main").classList.add("outdated");
+}
+
+function showPage({ isSignedIn }) {
+  find("#sign-in").hidden = isSignedIn;
+  find("#sign-out").hidden = find("main").hidden = !isSignedIn;
+}
+
+/** Also discards the reply to a request in flight, so that there is never a second loop. */
+function stopPolling() {
+  clearTimeout(pollTimer);
+  pollGeneration++;
 }
 
 async function pollOverview() {
-  await refreshOverview().catch((error) => setText("#error", `The figures below are outdated: ${error.message}`));
-  setTimeout(pollOverview, REFRESH_MILLIS);
+  stopPolling();
+  const generation = pollGeneration;
+  const [{ value, reason }] = await Promise.allSettled([fetchData("console/overview", OVERVIEW_TIMEOUT_MILLIS)]);
+  if (generation !== pollGeneration) return;
+  if (reason && (reason.status === 401 || !overview)) return signOut(reason.message);
+  pollTimer = setTimeout(pollOverview, REFRESH_MILLIS);
+  if (reason) renderLostConnection();
+  else renderOverview(value);
 }
 
-async function signIn({ user, password }) {
-  authorization = `Basic ${btoa(String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`)))}`;
-  await refreshOverview();
-  find("#sign-in").hidden = true;
-  find("main").hidden = false;
-  setTimeout(pollOverview, REFRESH_MILLIS);
+function signIn({ user, password }) {
+  sessionStorage.authorization = `Basic ${btoa(String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`)))}`;
+  pollOverview();
+}
+
+function signOut(message) {
+  stopPolling();
+  sessionStorage.removeItem("authorization");
+  overview = undefined;
+  find("#sign-in").elements.password.value = "";
+  ["#summary", "#label-history"].forEach((selector) => setText(selector, ""));
+  setText("#error", message);
+  showPage({ isSignedIn: false });
+}
+
+function describeLabel({ state, txnId, table, partitionCount, timeMillis, abortReason, lastFailure }) {
+  const transaction = txnId === 0 ? "" :
+    ` Transaction ${txnId}, table ${table}, partitions: ${partitionCount}, ${formatTime(timeMillis)}. ${abortReason}`;
+  const failure = !lastFailure ? "" :
+    ` An attempt by ${lastFailure.user} at ${lastFailure.client} failed at ${formatTime(lastFailure.timeMillis)}: ${lastFailure.reason}`;
+  return `${state}. ${LABEL_MEANINGS[state]}${transaction}${failure}`;
 }
 
 async function lookUpLabel(fields) {
-  const history = await fetchData(`console/label?${new URLSearchParams(fields)}`);
-  const details = history.txnId === 0 ? "" :
-    `Transaction ${history.txnId}, table ${history.table}, partitions: ${history.partitionCount}, ` +
-    `${new Date(history.timeMillis).toISOString()}. ${history.abortReason}`;
-  setText("#label-history", `${history.state}. ${LABEL_MEANINGS[history.state]} ${details}`);
+  const generation = ++labelGeneration;
+  const label = fields.label.trim();
+  setText("#label-history", `${label}: looking it up…`);
+  const answer = await fetchData(`console/label?${new URLSearchParams(fields)}`, LABEL_TIMEOUT_MILLIS)
+    .then(describeLabel, (error) => `no answer. ${error.message}`);
+  if (generation === labelGeneration) setText("#label-history", `${label}: ${answer}`);
 }
 
-function handleForm(formSelector, action, errorSelector) {
+function handleForm(formSelector, action) {
   find(formSelector).addEventListener("submit", (event) => {
     event.preventDefault();
-    action(Object.fromEntries(new FormData(event.target))).catch((error) => setText(errorSelector, error.message));
+    action(Object.fromEntries(new FormData(event.target)));
   });
 }
 
-handleForm("#sign-in", signIn, "#error");
-handleForm("#label-search", lookUpLabel, "#label-history");
+if (sessionStorage.authorization) pollOverview();
+handleForm("#sign-in", signIn);
+handleForm("#label-search", lookUpLabel);
+find("#sign-out").addEventListener("click", () => signOut(""));
 find("#node-metric").addEventListener("change", renderNodes);
 find("#nodes").addEventListener("click", (event) => {
   selectedNodeIndex = [...event.currentTarget.children].indexOf(event.target);

@@ -109,6 +109,7 @@ public final class QueryRunner {
             context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
     QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
     context.runOnCancellation(result::cancel);
+    context.getTrace().setQuery(plan.root(), result);
     return result;
   }
 
@@ -118,7 +119,9 @@ public final class QueryRunner {
       sink.acceptColumns(plan.columns());
       long rowCount = 0;
       for (; batch != null; batch = result.nextBatch()) {
+        long startNanos = System.nanoTime();
         sink.acceptRows(batch);
+        context.getTrace().addSendNanos(System.nanoTime() - startNanos);
         rowCount += batch.getRowCount();
       }
       return new StatementResult(rowCount, "");

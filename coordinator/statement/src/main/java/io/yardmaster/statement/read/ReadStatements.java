@@ -10,8 +10,10 @@ import io.yardmaster.sql.grammar.SqlParser.ReadStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowColumnsContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTransactionsStatementContext;
+import io.yardmaster.statement.diagnostics.Incidents;
 import io.yardmaster.statement.listing.CatalogListings;
 import io.yardmaster.statement.listing.ClusterListings;
+import io.yardmaster.statement.listing.IncidentListings;
 import io.yardmaster.statement.listing.ServerListings;
 import io.yardmaster.statement.listing.TransactionListing;
 import io.yardmaster.statement.listing.VisibleCatalog;
@@ -28,10 +30,12 @@ import java.util.stream.Stream;
 public final class ReadStatements {
   private final QueryRunner queries;
   private final SessionRegistry sessions;
+  private final Incidents incidents;
 
-  public ReadStatements(QueryRunner queries, SessionRegistry sessions) {
+  public ReadStatements(QueryRunner queries, SessionRegistry sessions, Incidents incidents) {
     this.queries = queries;
     this.sessions = sessions;
+    this.incidents = incidents;
   }
 
   public StatementResult executeStatement(
@@ -61,6 +65,9 @@ public final class ReadStatements {
     if (show.catalogListing() != null) {
       return new CatalogListings(context, catalog)
           .createListing(show.catalogListing(), show.full != null);
+    }
+    if (show.incidentListing() != null) {
+      return new IncidentListings(context, incidents).createListing(show.incidentListing());
     }
     return show.clusterListing() != null
         ? new ClusterListings(context, catalog).createListing(show.clusterListing())

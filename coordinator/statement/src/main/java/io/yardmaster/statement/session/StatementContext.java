@@ -40,6 +40,7 @@ public final class StatementContext implements AutoCloseable {
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final RequestControl control;
   private final TreeMemory treeMemory;
+  private final StatementTrace trace = new StatementTrace();
   private SessionVariables variables;
   private @Nullable MetadataImage image;
   private boolean read;
@@ -62,6 +63,10 @@ public final class StatementContext implements AutoCloseable {
 
   public TreeMemory getTreeMemory() {
     return treeMemory;
+  }
+
+  public StatementTrace getTrace() {
+    return trace;
   }
 
   public ClusterContext getCluster() {

@@ -34,6 +34,7 @@ public final class SystemVariables {
   private static final long MAX_SECONDS = Duration.ofDays(365).toSeconds();
 
   public static final SystemVariable AUTOCOMMIT = ofFlag("autocommit", true);
+  public static final SystemVariable ENABLE_PROFILE = ofFlag("enable_profile", false);
   public static final SystemVariable ENABLE_RESULT_CACHE = ofFlag("enable_result_cache", true);
   public static final SystemVariable PARTIAL_UPDATE =
       ofFlag("enable_unique_key_partial_update", false);
@@ -91,6 +92,7 @@ public final class SystemVariables {
   private static final ImmutableList<SystemVariable> ASSIGNABLE =
       ImmutableList.of(
           AUTOCOMMIT,
+          ENABLE_PROFILE,
           ENABLE_RESULT_CACHE,
           PARTIAL_UPDATE,
           INSERT_TIMEOUT,
@@ -115,7 +117,6 @@ public final class SystemVariables {
           ofFlag("enable_fallback_to_original_planner", false),
           ofFlag("enable_nereids_planner", true),
           ofFlag("enable_pipeline_engine", true),
-          ofFlag("enable_profile", false),
           ofFlag("enable_query_cache", false),
           ofFlag("enable_sql_cache", false),
           ofFlag("foreign_key_checks", true),

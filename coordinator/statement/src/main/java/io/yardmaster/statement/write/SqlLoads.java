@@ -56,6 +56,7 @@ final class SqlLoads {
       LoadRequest request,
       Supplier<@Nullable Batch> source,
       StatementContext context) {
+    context.getTrace().setLoad(request);
     try (Load load = loads.beginLoad(request)) {
       long rowCount = 0;
       for (Batch batch = source.get(); batch != null; batch = source.get()) {
