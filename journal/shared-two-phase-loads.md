@@ -77,3 +77,20 @@ The simulator now draws the size limit, so that a run has staged loads, journale
 
 On real processes, `random-faults --checkpoint-writers 20` (profile `ci`, seed 31, 150 s, 22 faults) committed all 1,600 loads, with no refusal and no
 violation in 6,388 answers. Flink's connector, with eight writers and a killed master, loaded every id once, in fewer versions than loads.
+
+## G18
+
+Commit 2b53e94 on a 32-core VM: `--profile customer --scenario checkpoints,checkpoints,steady`, three consecutive windows of 30 s on one cluster,
+after 45 s of warm-up without two-phase loads. Each cell is p50 and p99 in ms.
+
+| Window | Pre-commit | Commit until visible | Other loads | Highest rowset count | Coordinators' cores |
+|---|---|---|---|---|---|
+| First | 40, 197 | 62, 129 | 26, 100 | 41, level | 3.3 |
+| Second | 27, 49 | 56, 158 | 23, 72 | 38, level | 2.7 |
+| Without the writers | | | 22, 57 | 30, rising | 2.0 |
+
+Both windows meet the goal, with no refusal and no violation. The bursts cost the other loads 15 to 43 ms of p99.
+
+This is one short run. It precedes the version rate limiter and the version counters for each tablet, and the release was not run beside it. On an
+8-core VM that other work kept at a load average of 56, the same scenario on six nodes collapsed, with a p99 of 41 to 53 s for every kind of load,
+2,364 refusals and no wrong answer.
