@@ -44,7 +44,6 @@ import io.yardmaster.server.monitoring.Metrics;
 import io.yardmaster.server.monitoring.MonitoringRoutes;
 import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
-import io.yardmaster.statement.QueryForwarder;
 import io.yardmaster.statement.SessionManager;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
@@ -214,16 +213,8 @@ public final class Coordinator implements AutoCloseable {
             new QueryTableScanner(executor));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
-        new SessionManager(
-            cluster,
-            admission,
-            authenticator,
-            parser,
-            planner,
-            new QueryForwarder(cluster, executor),
-            loads);
+        new SessionManager(cluster, admission, authenticator, parser, planner, executor, loads);
 
-    QueryForwarder.registerMethod(cluster, sessions);
     HttpRouter router = new HttpRouter();
     BasicAuthentication authentication = new BasicAuthentication(authenticator);
     LoadRoutes.addRoutes(

@@ -9,7 +9,6 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
-import io.yardmaster.statement.QueryForwarder;
 import io.yardmaster.statement.SqlSession;
 import io.yardmaster.statement.session.CharacterSet;
 import io.yardmaster.statement.session.Session;
@@ -160,9 +159,7 @@ final class CommandProcessor implements AutoCloseable {
   private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
     ResponseWriter.StatementResponse response =
         responses.beginResponse(format, getStatus() | extraStatus);
-    StatementResult result =
-        ScopedValue.where(QueryForwarder.REQUEST, request)
-            .call(() -> session.executeStatement(request, response));
+    StatementResult result = session.executeStatement(request, response);
     responses.setCharacterSet(session.getState().getVariables().getResultCharacterSet());
     response.finishResponse(result, getStatus() | extraStatus);
   }
