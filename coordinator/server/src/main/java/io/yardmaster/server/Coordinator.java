@@ -202,7 +202,7 @@ public final class Coordinator implements AutoCloseable {
                 addComponent(new ThreadEventLoop("deltas")),
                 startExecutor(
                     "cache-build",
-                    Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4))));
+                    Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 4))));
     LoadService loads =
         new LoadService(
             cluster,

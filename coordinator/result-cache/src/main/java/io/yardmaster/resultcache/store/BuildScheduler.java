@@ -85,10 +85,10 @@ final class BuildScheduler {
   }
 
   /** Runs {@code scan} once the queue grants its fragments, and holds them until it ends. */
-  <T> CompletableFuture<T> runWithPermit(
-      String user, long fragmentCount, Supplier<CompletableFuture<T>> scan) {
+  <T> CompletableFuture<T> runWithPermit(long fragmentCount, Supplier<CompletableFuture<T>> scan) {
     try {
-      Permit permit = queue.requestPermit(user, fragmentCount);
+      // One user makes the queue first-in, first-out, and the busiest entries miss first.
+      Permit permit = queue.requestPermit("result_cache", fragmentCount);
       return permit.getGrant().thenCompose(_ -> scan.get()).whenComplete((_, _) -> permit.close());
     } catch (RejectedException e) {
       return CompletableFuture.failedFuture(e);
@@ -135,12 +135,9 @@ final class BuildScheduler {
   private void queueScan(List<CacheEntry.Claim> claims, ViewScanner scanner) {
     claims.forEach(claim -> store.beginScan(claim.getEntry()));
     long fragmentCount = Math.min(countFragments(claims), getMaxFragmentCount());
-    // Tables share the queue fairly, so that the builds of one do not delay all dashboards.
     var _ =
         runWithPermit(
-                "table " + claims.getFirst().tablets.partition().tableId(),
-                fragmentCount,
-                () -> scanEntries(claims, scanner, buildExecutor, fragmentCount))
+                fragmentCount, () -> scanEntries(claims, scanner, buildExecutor, fragmentCount))
             .whenComplete(
                 (_, _) -> {
                   for (CacheEntry.Claim claim : claims) {

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheReader implements AutoCloseable {
   /**
-   * A query whose own scan costs less is faster without the build, which groups more columns and
-   * may be queued. Larger scans would overload the nodes if every miss ran one.
+   * A query that misses fewer rows is faster without the build, which groups more columns and may
+   * be queued. Larger scans would overload the nodes if every miss ran one.
    */
-  private static final long MIN_SCAN_COST_TO_AWAIT_BUILD = 500_000;
+  private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 500_000;
 
   private final EntryServices services;
   private final EntryStore store;
@@ -57,8 +57,8 @@ public final class CacheReader implements AutoCloseable {
 
   /** Returns whether a query that misses {@code partitions} should wait for their builds. */
   public static boolean shouldAwaitBuilds(List<PartitionTablets> partitions) {
-    return partitions.stream().mapToLong(PartitionTablets::estimateScanCost).sum()
-        >= MIN_SCAN_COST_TO_AWAIT_BUILD;
+    return partitions.stream().mapToLong(PartitionTablets::estimateRowCount).sum()
+        >= MIN_ROW_COUNT_TO_AWAIT_BUILD;
   }
 
   /** Returns the states of the first of {@code candidates} whose entries are all built. */

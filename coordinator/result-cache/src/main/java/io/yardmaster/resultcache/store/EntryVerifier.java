@@ -63,7 +63,7 @@ final class EntryVerifier {
         () -> {
           var _ =
               scheduler
-                  .runWithPermit("verification", FRAGMENT_COUNT, () -> verifyEntry(entry))
+                  .runWithPermit(FRAGMENT_COUNT, () -> verifyEntry(entry))
                   .whenComplete((_, _) -> start());
         });
   }

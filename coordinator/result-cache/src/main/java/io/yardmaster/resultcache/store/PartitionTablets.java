@@ -23,6 +23,10 @@ public record PartitionTablets(Partition partition, IntList buckets) {
     return (estimateRowsPerTablet() + ROWS_PER_OPENED_TABLET) * buckets.size();
   }
 
+  long estimateRowCount() {
+    return estimateRowsPerTablet() * buckets.size();
+  }
+
   /** Returns how many nodes a scan keeps busy. */
   double estimateFragmentCount() {
     return Math.min(buckets.size(), estimateScanCost() / ROWS_PER_FRAGMENT);

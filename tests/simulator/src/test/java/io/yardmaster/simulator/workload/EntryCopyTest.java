@@ -1,0 +1,82 @@
+package io.yardmaster.simulator.workload;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.cache.DispatchingViewScanner;
+import io.yardmaster.resultcache.store.CacheRead;
+import io.yardmaster.resultcache.store.CacheReader;
+import io.yardmaster.resultcache.store.EntryDefinition;
+import io.yardmaster.resultcache.store.MaintainedDefinition;
+import io.yardmaster.resultcache.store.PartitionTablets;
+import io.yardmaster.resultcache.store.ViewScanner;
+import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.Measure;
+import io.yardmaster.resultcache.view.ViewInput;
+import io.yardmaster.resultcache.view.ViewLookup;
+import io.yardmaster.resultcache.view.ViewPlanner;
+import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.simulator.cluster.CoordinatorHost;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Cache entries that coordinators copy from each other, without random faults. */
+class EntryCopyTest extends ScriptedFixture {
+  @Test
+  void scansOnceWhenAllCoordinatorsMissInTheSameInstant() {
+    scheduler.runFor(STEP);
+    MetadataImage image = cluster.getCommittedImage();
+    Partition partition = Iterables.getOnlyElement(image.partitions().values());
+    PartitionTablets tablets = new PartitionTablets(partition, IntList.of(0));
+    Column column = image.getTableOf(partition).definition().getColumns(0).getColumn();
+    Measure rowCount = new Measure(PlanNode.Aggregate.Function.COUNT, List.of());
+    ViewLookup lookup =
+        ViewPlanner.forAggregate(
+                ViewInput.ofScan(List.of(column)),
+                List.of(),
+                List.of(rowCount),
+                /* isAppendOnly= */ true)
+            .listCandidates(List.of(), List.of())
+            .getFirst();
+
+    List<CacheRead> reads =
+        cluster.getCoordinators().stream()
+            .map(host -> missTwice(host.getServices(), image, lookup, tablets))
+            .toList();
+    scheduler.runFor(STEP);
+
+    for (CacheRead read : reads) {
+      assertThat(read.states().getFirst()).isDone();
+      ViewState state = read.states().getFirst().join().orElseThrow().getViewState();
+      assertThat(((Answer.Rows) lookup.computeAnswer(List.of(state))).rows().getRow(0))
+          .containsExactly(1L);
+    }
+    assertThat(scheduler.getCounters().count("node call: EXECUTE_FRAGMENT")).isEqualTo(1);
+  }
+
+  /** A view is built at its second miss. */
+  private static CacheRead missTwice(
+      CoordinatorHost.Services services,
+      MetadataImage image,
+      ViewLookup lookup,
+      PartitionTablets tablets) {
+    ViewScanner scanner =
+        DispatchingViewScanner.createDetached(services.dispatcher(), services.clientLoop(), image);
+    List<List<EntryDefinition>> candidates =
+        List.of(Lists.transform(lookup.getViews(), MaintainedDefinition::new));
+    try (CacheReader first = services.cache().openReader(image, scanner);
+        CacheReader second = services.cache().openReader(image, scanner)) {
+      assertThat(first.handleMiss(candidates, tablets, /* awaitsBuild= */ true)).isNull();
+      CacheRead read = second.handleMiss(candidates, tablets, /* awaitsBuild= */ true);
+      second.startBuilds();
+      return requireNonNull(read);
+    }
+  }
+}
