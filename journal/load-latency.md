@@ -52,3 +52,42 @@ For a forwarded load on a follower, whose table's owner is not the master. Wake-
 
 In parallel, a transaction makes two calls and two fsyncs on each of its nodes, and six fsyncs in the journal. It had 1.9 loads and about
 180 rowsets; a version counter for each tablet has since reduced those.
+
+## Attempts, and each one's own gain
+
+To separate small gains from the machine's drift, 90e9b5e draws each variant at random twice a second, on one cluster. **Both runs of
+it on 32 cores were lost:** we released the first VM before the history check had ended, and in the second the script rejected every line,
+because three phases had been added. These figures are from an earlier form that drew once a second: 18 nodes on a shared 8-core VM, the 72
+quiet seconds of 135. They are medians in ms of lone loads, which took 8.9 in all. Phases that a variant cannot affect differed by up to
+0.17, so no gain below is clearly more than noise.
+
+| Variant | Without, with | Kept |
+|---|---|---|
+| A follower's own term counts toward its barrier (7401ea9) | Prepare 1.13, 1.05; in jobs 2.6, 2.1 | Yes: it saves a round trip with three voters |
+| Raft's routine replies on its I/O thread (345c48f) | Prepare 1.12, 1.05; commit 2.03, 2.00 | Yes |
+| Event loops serve their peer connections (0d75f00) | Forward 0.76, 0.67; commit 2.07, 1.95 | Yes, for two more sockets per peer |
+| And their node connections (0d75f00) | Write 1.79, 1.82; publish 2.10, 2.08; whole loads in jobs **17.2, 22.6** | Yes, to keep them apart from scans; measure it again |
+| Raft's replicators start on the appending thread | Commit 2.02, 2.01; in jobs 17.2, 22.5 | No |
+| Requests go to a majority first (9fd1380) | Write 1.74, 1.93; publish 2.02, 2.17 | No |
+| A job's second group overlaps its first (247bd53) | In jobs: queue 4.9, 3.6; whole load 17.2, 20.7 | No |
+| Also, every group waits for a pause of 1 ms | Lone loads 8.5, 10.0; in jobs 17.2, 19.1 | No |
+
+The rejected ones were removed in 6ef08e3. Each figure for jobs rests on 15 to 55 jobs. Our wrong guess was 0.2 ms for each wake-up removed.
+
+Three candidates were left alone after counting. The wait for visibility travels while the master publishes, so it costs a call and no
+time. Journal entries and publishes already leave without a timer. No load waits for a compaction limit.
+
+## Result
+
+One window of 20 s each after 45 s of warm-up, seed 1, on a 32-core VM that waited for 1.3 to 2.2 cores of its host. The new build also
+has tablet counters, the rate limiter and the incremental cache, which probably cause most of the gain.
+
+| Loads a minute | Release: p50, p99 | Now | Ratio |
+|---|---|---|---|
+| 4,000 | 38, 178 | 22, 87 | 0.58, 0.49 |
+| 20,000 | 133, 530 | 79, 287 | 0.59, 0.54 |
+
+**G16 is missed.** Next would be to run the barrier beside the write, which needs a second parse after DDL, and to shorten Raft's path.
+
+On 6 nodes and an 8-core VM with a load average of 13 to 50, after 9 s of warm-up, the new build was *slower*: p50 137, 56 and 37
+against 80, 26 and 21, and stalls after killing the master of 1,095, 646 and 196 against 201, 252 and 179. We did not find the cause.
