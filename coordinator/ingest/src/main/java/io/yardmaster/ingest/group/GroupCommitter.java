@@ -118,7 +118,8 @@ public final class GroupCommitter implements LoadCommitter {
               .limiter()
               .getGroupDelay(group.getPartitionIds(), arrivalNanos)
               .limitTo(arrivalNanos + maxDelayNanos);
-      long remainingNanos = delay.getNanosAfter(nowNanos);
+      long remainingNanos =
+          Math.max(delay.getNanosAfter(nowNanos), queue.getLingerNanos(group, nowNanos));
       if (remainingNanos > 0) {
         nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
       } else {

@@ -55,6 +55,7 @@ final class GroupWriter {
         return commitChunk(group.getSchema(), chunk, List.of());
       }
     }
+    group.markReadsStoredRows();
     return holdOtherCommits().thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
   }
 
