@@ -118,8 +118,7 @@ public final class GroupCommitter implements LoadCommitter {
               .limiter()
               .getGroupDelay(group.getPartitionIds(), arrivalNanos)
               .limitTo(arrivalNanos + maxDelayNanos);
-      long remainingNanos =
-          Math.max(delay.getNanosAfter(nowNanos), queue.getLingerNanos(group, nowNanos));
+      long remainingNanos = delay.getNanosAfter(nowNanos);
       if (remainingNanos > 0) {
         nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
       } else {

@@ -55,7 +55,6 @@ final class GroupWriter {
         return commitChunk(group.getSchema(), chunk, List.of());
       }
     }
-    group.markReadsStoredRows();
     return holdOtherCommits().thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
   }
 

@@ -22,7 +22,6 @@ final class LoadGroup {
   private final Set<Long> partitionIds = new TreeSet<>();
   private long byteCount;
   private boolean full;
-  private volatile boolean readsStoredRows;
 
   LoadGroup(QueuedLoad first) {
     addLoad(first);
@@ -80,16 +79,6 @@ final class LoadGroup {
         && isSecondPhase() == queued.load().isSecondPhase()
         && hasNewKeyTime() == (queued.load().newKeyTime() != null)
         && (!retried || partitionIds.equals(queued.load().getPartitionIds()));
-  }
-
-  /** Returns whether a concurrent group could fail this one's read check, or fail as it did. */
-  boolean isExclusive() {
-    return readsStoredRows || hasNewKeyTime() || getFirstLoad().failureCount() > 0;
-  }
-
-  /** Can be called on any thread. */
-  void markReadsStoredRows() {
-    readsStoredRows = true;
   }
 
   /** Keeps a later, smaller load from overtaking the one that did not fit. */

@@ -1,12 +1,9 @@
 package io.yardmaster.ingest.group;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadResult;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,22 +15,16 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The groups of one table. A group whose partitions are idle is due at once. Loads that arrive
- * while it is between write and commit form a second group, which is due as soon as their arrivals
- * pause. So a burst takes two transactions, and they overlap. A third group waits for one of them.
+ * The waiting groups of one table. A partition has at most one group between write and commit, and
+ * its groups are dispatched in order. The loads that arrive meanwhile form the next group, without
+ * any timer.
  */
 final class TableQueue {
   /** Keeps a tablet's rows within a frame, and the encoding on the event loop short. */
   private static final long MAX_GROUP_BYTES = 4 << 20;
 
-  private static final int MAX_STARTED_GROUPS_PER_PARTITION = 2;
-
-  /** Longer than the gaps between the loads that a client sends at once. */
-  private static final long ARRIVAL_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
-
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
-  private final List<LoadGroup> startedGroups = new ArrayList<>();
-  private final Multiset<Long> busyPartitionIds = HashMultiset.create();
+  private final Set<Long> busyPartitionIds = new HashSet<>();
 
   /** Joins, and so merges, the waiting groups that accept the load. */
   void addLoad(QueuedLoad queued) {
@@ -93,19 +84,10 @@ final class TableQueue {
 
   /** Returns the groups that wait for no other group. */
   List<LoadGroup> findUnblockedGroups() {
-    Set<Long> blockedIds = new HashSet<>();
-    for (LoadGroup group : startedGroups) {
-      for (long partitionId : group.getPartitionIds()) {
-        if (group.isExclusive()
-            || busyPartitionIds.count(partitionId) >= MAX_STARTED_GROUPS_PER_PARTITION) {
-          blockedIds.add(partitionId);
-        }
-      }
-    }
+    Set<Long> blockedIds = new HashSet<>(busyPartitionIds);
     List<LoadGroup> unblocked = new ArrayList<>();
     for (LoadGroup group : waitingGroups) {
-      if (!group.overlapsPartitions(blockedIds)
-          && !(group.isExclusive() && overlapsStartedGroup(group))) {
+      if (Collections.disjoint(blockedIds, group.getPartitionIds())) {
         unblocked.add(group);
       }
       blockedIds.addAll(group.getPartitionIds());
@@ -113,22 +95,13 @@ final class TableQueue {
     return unblocked;
   }
 
-  /** Returns how much longer an unblocked group waits for further loads. */
-  long getLingerNanos(LoadGroup group, long nowNanos) {
-    return overlapsStartedGroup(group)
-        ? group.getLoads().getLast().arrivalNanos() + ARRIVAL_PAUSE_NANOS - nowNanos
-        : 0;
-  }
-
   void startGroup(LoadGroup group) {
-    startedGroups.add(group);
     waitingGroups.remove(group);
     busyPartitionIds.addAll(group.getPartitionIds());
   }
 
   void finishGroup(LoadGroup group) {
-    startedGroups.remove(group);
-    Multisets.removeOccurrences(busyPartitionIds, group.getPartitionIds());
+    busyPartitionIds.removeAll(group.getPartitionIds());
   }
 
   boolean hasWaitingGroups() {
@@ -137,10 +110,6 @@ final class TableQueue {
 
   boolean isIdle() {
     return waitingGroups.isEmpty() && busyPartitionIds.isEmpty();
-  }
-
-  private boolean overlapsStartedGroup(LoadGroup group) {
-    return group.overlapsPartitions(busyPartitionIds.elementSet());
   }
 
   private Stream<QueuedLoad> streamLoads() {

@@ -257,15 +257,6 @@ final class ReplicaWriter {
         }
       }
     }
-    // The commit waits only for majorities, so their requests go first.
-    for (TabletWrite tablet : tablets) {
-      for (ReplicaWrite replica : tablet.listFirstMajority()) {
-        NodeWriter node = nodes.get(replica.nodeId);
-        if (node != null) {
-          node.sendItems();
-        }
-      }
-    }
     nodes.values().forEach(NodeWriter::sendItems);
   }
 

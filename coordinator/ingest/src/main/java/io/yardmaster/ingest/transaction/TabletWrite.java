@@ -93,10 +93,6 @@ final class TabletWrite {
     return replicas;
   }
 
-  List<ReplicaWrite> listFirstMajority() {
-    return replicas.subList(0, Math.min(replicas.size(), layout.getMajority(bucket)));
-  }
-
   long getRowCount() {
     return rowCount;
   }
