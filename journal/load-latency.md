@@ -55,7 +55,7 @@ In parallel, a transaction makes two calls and two fsyncs on each of its nodes, 
 
 ## Attempts, and each one's own gain
 
-To separate small gains from the machine's drift, 90e9b5e draws each variant at random twice a second, on one cluster. **Both runs of
+To separate small gains from the machine's drift, a temporary build drew each variant at random twice a second, on one cluster. **Both runs of
 it on 32 cores were lost:** we released the first VM before the history check had ended, and in the second the script rejected every line,
 because three phases had been added. These figures are from an earlier form that drew once a second: 18 nodes on a shared 8-core VM, the 72
 quiet seconds of 135. They are medians in ms of lone loads, which took 8.9 in all. Phases that a variant cannot affect differed by up to
@@ -68,11 +68,11 @@ quiet seconds of 135. They are medians in ms of lone loads, which took 8.9 in al
 | Event loops serve their peer connections (0d75f00) | Forward 0.76, 0.67; commit 2.07, 1.95 | Yes, for two more sockets per peer |
 | And their node connections (0d75f00) | Write 1.79, 1.82; publish 2.10, 2.08; whole loads in jobs **17.2, 22.6** | Yes, to keep them apart from scans; measure it again |
 | Raft's replicators start on the appending thread | Commit 2.02, 2.01; in jobs 17.2, 22.5 | No |
-| Requests go to a majority first (9fd1380) | Write 1.74, 1.93; publish 2.02, 2.17 | No |
-| A job's second group overlaps its first (247bd53) | In jobs: queue 4.9, 3.6; whole load 17.2, 20.7 | No |
+| Requests go to a majority first (9053e11) | Write 1.74, 1.93; publish 2.02, 2.17 | No |
+| A job's second group overlaps its first (f9b08d9) | In jobs: queue 4.9, 3.6; whole load 17.2, 20.7 | No |
 | Also, every group waits for a pause of 1 ms | Lone loads 8.5, 10.0; in jobs 17.2, 19.1 | No |
 
-The rejected ones were removed in 6ef08e3. Each figure for jobs rests on 15 to 55 jobs. Our wrong guess was 0.2 ms for each wake-up removed.
+The rejected ones with a commit were removed in 67991a9. Each figure for jobs rests on 15 to 55 jobs. Our wrong guess was 0.2 ms for each wake-up removed.
 
 Three candidates were left alone after counting. The wait for visibility travels while the master publishes, so it costs a call and no
 time. Journal entries and publishes already leave without a timer. No load waits for a compaction limit.
