@@ -133,6 +133,7 @@ public final class ClusterListings {
         .addInteger("Epoch", _ -> cluster.getEpoch())
         .addInteger("FeatureLevel", _ -> context.getImage().featureLevel())
         .addInteger("MaxFeatureLevel", FeatureLevelChange::getMaxLevel)
+        .addText("CutOverFinal", _ -> context.getImage().isCutOverFinal())
         .addText(
             "MetadataDigest",
             status -> status.hasDigest() ? MetadataDigester.formatDigest(status.getDigest()) : null)
