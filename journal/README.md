@@ -35,6 +35,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Transport: length-prefixed frames, and one connection per traffic class](transport.md)
 - [A voter that returns with an empty, old or damaged disk](voter-amnesia.md)
 - [What a commit and a visible record carry](commit-evidence.md)
+- [A version counter for each tablet](tablet-counters.md)
 - [A label index that never pauses replay](label-index.md)
 - [Labels that outlive their rows](label-lifecycle.md)
 - [Metadata at a million tablets and 50 million labels](metadata-scale.md)

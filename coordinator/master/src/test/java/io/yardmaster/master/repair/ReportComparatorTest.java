@@ -6,6 +6,7 @@ import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.master.scale.SyntheticJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.protocol.ReplicaInfo;
@@ -55,6 +56,25 @@ class ReportComparatorTest {
       journal.applyRecord(record);
       assertDifferencesFound(stateMachine.getImage());
     }
+  }
+
+  @Test
+  void comparesEachReplicaWithTheVersionOfItsOwnTablet() {
+    MetadataStateMachine stateMachine = new MetadataStateMachine(new MemoryStore());
+    SyntheticJournal journal = new SyntheticJournal(stateMachine);
+    journal.setTabletCounters(true);
+    journal.createNodesAndDatabase(/* nodeCount= */ 3);
+    journal.createTable(1, /* bucketCount= */ 2, /* nodeCount= */ 3, 1);
+    Partition partition = stateMachine.getImage().partitions().values().iterator().next();
+    List<ReplicaInfo> reportBeforeLoad =
+        SyntheticJournal.createReport(stateMachine.getImage(), /* nodeId= */ 1).getReplicasList();
+    journal.applyLoad(partition, "label", /* buckets= */ List.of(1));
+
+    ReportDifferences differences =
+        comparator.compareReport(stateMachine.getImage(), /* nodeId= */ 1, reportBeforeLoad);
+
+    assertThat(differences.suspectTablets()).containsOnlyKeys(partition.layout().getTabletId(1));
+    assertThat(differences.unplacedReplicas()).isEmpty();
   }
 
   /** Each node reports one replica under a wrong id, which leaves its replica count right. */
