@@ -70,6 +70,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [The MySQL front end: one virtual thread per connection, and memory counted in tokens](mysql-front-end.md)
 - [Salted hashes with a login protocol that has no salt](password-storage.md)
 - [A plan cache for changing literals](plan-cache.md)
+- [Cache entries: which exist, who builds them and who waits](cache-entries.md)
 - [Replica choice, retries and hedging](replica-choice.md)
 - [Queries that can stop a storage node](fragment-limits.md)
 - [The result cache](result-cache.md)

@@ -1,5 +1,7 @@
 # The result cache
 
+This is the cache of release 0.1.0. [Entries that advance](cache-entries.md) have replaced it.
+
 ## Problem
 
 On the `customer` profile, loads alone cost the nodes 5 cores, and 600 queries a second 11 more: 18 ms of node CPU for each

@@ -5,7 +5,7 @@
 A cached result was valid for one version, so every load made every panel scan its partition again: 12 s at 12 million
 rows. An entry must instead advance by the changed rows, serve literals that it has not seen, and be small. One plan by
 hub and customer has 16 million groups over the benchmark's tables, which is 630 MB in the batch encoding, and a
-coordinator has about 700 MB for all entries. [The result cache](result-cache.md) decides which entries exist; this file
+coordinator has about 700 MB for all entries. [The result cache](cache-entries.md) decides which entries exist; this file
 is about their contents.
 
 ## Design
