@@ -31,6 +31,7 @@ One 32-core VM, one run each, without a violation or an undecided answer. Releas
 | G13, 50 s (aee8ae6) | 5.4 / never | 3.8 / 21 | 11 / 149 | 18 / 66 | 3.5, 8.8 |
 | G13, 75 s, while the host took 11% of the CPU (aa3ca47) | 18 / 193 | 14 / 147 | 36 / 687 | 92 / 539 | 4.7, 12.3 |
 | G13, 75 s (6ef08e3) | 4.2 / 38 | 3.4 / 22 | 12 / 176 | 17 / 57 | 3.4, 9.2 |
+| G14, 5,000 panels a second, 15 s (6ef08e3); 20,000 was not run | 3.3 / 23 | | | 22 / 97 | 9.8, 5.4 |
 
 The aee8ae6 runs had two concurrent builds of 12 fragments, about what the default allows now. All entries of G12 took 15 MB. G13 fills the
 cache within three minutes, with about 23,000 entries. In its profile, builds took 18% of a coordinator's samples, advances 10% and answers 10%.
@@ -67,7 +68,8 @@ cache within three minutes, with about 23,000 entries. In its profile, builds to
 9fd1380 forwards each aggregate and top-N to its table's owner, and 90e9b5e removes that. Each design ran once, with 500 panels a second on
 one table of a million rows, on an 8-core VM with a load average above 20. Local entries used 2.2 coordinator cores and had a p50 of 1.2 s;
 the owner used 1.5 and had 59 ms. Both were starved of CPU and probably still compiling, which one owner does once, so **this does not compare
-their steady states**.
+their steady states**. At 200 a second, with a load average of 38 to 55, the order reversed: 13 / 55 ms on 1.6 cores for local entries, and
+29 / 141 ms on 1.4 for the owner.
 
 Entries stay on every coordinator for other reasons: one table's panels can use all coordinators, the survivors of a failure are already
 warm, peers share builds anyway, and G13 is met without the threefold memory that owners would give.
