@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.adoption.manifest.ManifestReader;
@@ -13,6 +14,8 @@ import io.yardmaster.common.Futures;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.raft.RaftJournal;
+import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.ingest.transaction.JournaledRowsCodec;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -24,12 +27,14 @@ import io.yardmaster.metadata.proto.Grant;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.RpcMethod;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,9 +60,6 @@ class StoredFormatTest {
           System.getProperty("yardmaster.root"),
           "coordinator/adoption/src/test/resources/stored-formats");
 
-  /** The identity of the fixtures' only voter. Nothing listens on it. */
-  private static final String RPC_ADDRESS = "127.0.0.1:12920";
-
   static List<Path> listFixtures() throws IOException {
     try (var paths = Files.list(FIXTURES_DIRECTORY)) {
       return paths.filter(Files::isDirectory).sorted().toList();
@@ -71,7 +73,9 @@ class StoredFormatTest {
     Settings settings =
         Settings.DEFAULTS
             .with(CoordinatorSettings.DATA_DIRECTORY, directory.toString())
-            .with(CoordinatorSettings.RPC_ADDRESS, RPC_ADDRESS)
+            .with(
+                CoordinatorSettings.RPC_ADDRESS,
+                Files.readString(fixture.resolve("rpc-address")).strip())
             .with(ConsensusSettings.WATERMARK_DIRECTORY, directory.toString())
             .with(ConsensusSettings.READ_BARRIER_TIMEOUT, "60s");
     InProcessTransport transport = new InProcessTransport();
@@ -91,6 +95,7 @@ class StoredFormatTest {
 
       MetadataImage image = stateMachine.getImage();
       assertFixtureContents(image);
+      assertFormatFeatures(fixture, image);
       long databaseId = image.catalog().getDatabase("freight").id();
       assertThat(stateMachine.getHistory(image).streamLabels(databaseId, ""))
           .allMatch(
@@ -107,7 +112,9 @@ class StoredFormatTest {
   @MethodSource("listFixtures")
   void readsManifest(Path fixture) throws IOException {
     try (ManifestReader reader = new ManifestReader(fixture.resolve("manifest.jsonl"))) {
-      assertFixtureContents(reader.readImage());
+      MetadataImage image = reader.readImage();
+      assertFixtureContents(image);
+      assertFormatFeatures(fixture, image);
       List<ExportedLabel> labels = new ArrayList<>();
       reader.streamLabelBatches().forEach(labels::addAll);
       assertThat(labels)
@@ -149,6 +156,29 @@ class StoredFormatTest {
     assertThat(image.unfinishedTransactions().values())
         .extracting(transaction -> transaction.getStatus().getState())
         .containsExactly(TransactionState.PRECOMMITTED);
+  }
+
+  /** Format version 2 added tablet version counters and journaled pre-commits. */
+  private static void assertFormatFeatures(Path fixture, MetadataImage image) {
+    Table table = image.catalog().getTable("freight", "scans");
+    Partition partition = image.getPartition(table.getPartition("p2027").id());
+    UnfinishedTransaction precommit =
+        Iterables.getOnlyElement(image.unfinishedTransactions().values());
+    if (fixture.endsWith("0.1.0")) {
+      assertThat(partition.hasTabletCounters()).isFalse();
+      assertThat(precommit.getRows()).isEmpty();
+      return;
+    }
+    assertThat(partition.visibleCounters().toList()).containsExactly(2L, 2L);
+    Batch rows =
+        Iterables.getOnlyElement(
+            JournaledRowsCodec.decodeSecondPhase(
+                    precommit, image, /* attemptId= */ 1, /* deadlineNanos= */ 0)
+                .rows()
+                .batches()
+                .values());
+    assertThat(rows.getRowCount()).isOne();
+    assertThat(rows.getRow(0)).startsWith(LocalDate.of(2027, 1, 1), 2L, new BigDecimal("32.00"));
   }
 
   private static void extractArchive(Path archive, Path directory) {
