@@ -100,7 +100,7 @@ final class ScenarioScript {
     }
     fencingResult.ifPresent(
         result -> {
-          report.putSection("stale_orders_refused", result.refusedOrders());
+          report.putSection("stale_orders_refused", result.refusedCommands());
           violations.addAll(result.violations());
         });
     return violations;
@@ -192,7 +192,7 @@ final class ScenarioScript {
     while (DriverClock.readNanos() < endNanos) {
       faults.runRound();
     }
-    Progress.print("Holding back the master's orders, and pausing it");
+    Progress.print("Holding back the master's commands, and pausing it");
     fencingResult =
         Optional.of(
             new FencingCheck(getLocal().cluster(), network)

@@ -28,14 +28,15 @@ import java.util.function.Consumer;
 final class LoadSender implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 2;
 
-  private record Lane(EventLoop eventLoop, ListMultimap<LoadTransport, LoadClient> clients) {}
+  private record ClientShard(
+      EventLoop eventLoop, ListMultimap<LoadTransport, LoadClient> clients) {}
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           EVENT_LOOP_COUNT,
           new DefaultThreadFactory("load-sender", true),
           NioIoHandler.newFactory());
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<ClientShard> shards = new ArrayList<>();
   private final Map<LoadDelivery, EventLoop> unsettledDeliveries = new ConcurrentHashMap<>();
   private final AtomicLong loadCount = new AtomicLong();
   private final List<CoordinatorClient> coordinators;
@@ -55,11 +56,12 @@ final class LoadSender implements AutoCloseable {
     insertClients =
         coordinators.stream().map(coordinator -> new InsertClient(coordinator, database)).toList();
     for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
-      lanes.add(createLane(eventLoops.next(), database, tls));
+      shards.add(createClientShard(eventLoops.next(), database, tls));
     }
   }
 
-  private Lane createLane(EventLoop eventLoop, String database, Optional<SslContext> tls) {
+  private ClientShard createClientShard(
+      EventLoop eventLoop, String database, Optional<SslContext> tls) {
     ListMultimap<LoadTransport, LoadClient> clients = ArrayListMultimap.create();
     for (int index = 0; index < coordinators.size(); index++) {
       StreamLoadClient httpClient =
@@ -72,7 +74,7 @@ final class LoadSender implements AutoCloseable {
                 : (load, callback) -> httpClient.sendLoad(load, transport, callback));
       }
     }
-    return new Lane(eventLoop, clients);
+    return new ClientShard(eventLoop, clients);
   }
 
   /** Returns whether {@code load} became visible before it was abandoned. */
@@ -83,14 +85,14 @@ final class LoadSender implements AutoCloseable {
       Optional<Duration> duplicateDelay,
       RequestLog log) {
     long sequence = loadCount.getAndIncrement();
-    Lane lane = lanes.get((int) (sequence % lanes.size()));
-    int clientIndex = (int) (sequence / lanes.size() % coordinators.size());
+    ClientShard shard = shards.get((int) (sequence % shards.size()));
+    int clientIndex = (int) (sequence / shards.size() % coordinators.size());
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     LoadDelivery delivery =
         new LoadDelivery(
             load,
-            lane.eventLoop(),
-            lane.clients().get(transport),
+            shard.eventLoop(),
+            shard.clients().get(transport),
             transport.getRetryTimeout(),
             log,
             new LoadDelivery.Listener() {
@@ -118,8 +120,8 @@ final class LoadSender implements AutoCloseable {
                 unsettledDeliveries.remove(settledDelivery);
               }
             });
-    unsettledDeliveries.put(delivery, lane.eventLoop());
-    lane.eventLoop().execute(() -> delivery.start(clientIndex, duplicateDelay));
+    unsettledDeliveries.put(delivery, shard.eventLoop());
+    shard.eventLoop().execute(() -> delivery.start(clientIndex, duplicateDelay));
     return outcome;
   }
 

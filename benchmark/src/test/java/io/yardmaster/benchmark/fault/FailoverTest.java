@@ -41,7 +41,7 @@ class FailoverTest {
       FencingCheck.Result result =
           new FencingCheck(loaded.cluster, loaded.network).run(loaded::finishLoads);
 
-      assertThat(result.refusedOrders()).containsKey("heartbeat");
+      assertThat(result.refusedCommands()).containsKey("heartbeat");
       assertThat(result.violations()).isEmpty();
       loaded.verifyPromises();
     }

@@ -30,7 +30,7 @@ public record Adoption(
 
   /** Completes the half-published transactions of a plan that was made for recovery. */
   public void completeVersions() {
-    new VersionCompleter(tier, plan).sendOrders();
+    new VersionCompleter(tier, plan).sendRequests();
   }
 
   /** Imports the labels first, so that no load is accepted before its label can be looked up. */

@@ -1,7 +1,6 @@
 package io.yardmaster.adoption;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.AdoptionPlan;
 import io.yardmaster.adoption.check.ObservedCounter;
 import io.yardmaster.adoption.check.ObservedPartition;
@@ -11,13 +10,11 @@ import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.ReplicaResult;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.WriteRowsRequest;
-import io.yardmaster.statement.support.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,47 +30,42 @@ import java.util.stream.Collectors;
  */
 final class VersionCompleter {
   private final StorageTier tier;
-  private final Map<ReachedNode, List<Request.Builder>> writeOrders = new LinkedHashMap<>();
-  private final Map<ReachedNode, List<Request.Builder>> publishOrders = new LinkedHashMap<>();
-  private final Set<Long> orderedReplicaIds = new HashSet<>();
-  private long nextFillerTxnId;
+  private final Map<ReachedNode, List<Request.Builder>> writeRequests = new LinkedHashMap<>();
+  private final Map<ReachedNode, List<Request.Builder>> publishRequests = new LinkedHashMap<>();
+  private final Set<Long> targetReplicaIds = new HashSet<>();
+  private long nextEmptyTxnId;
 
   VersionCompleter(StorageTier tier, AdoptionPlan plan) {
     this.tier = tier;
-    nextFillerTxnId = plan.getFirstFillerTxnId();
+    nextEmptyTxnId = plan.getFirstEmptyTxnId();
     for (ObservedPartition observed : plan.target().partitions().values()) {
       for (ObservedCounter counter : observed.listCounters()) {
         plan.target()
             .getVersions(counter)
-            .forEach((version, source) -> planOrders(counter, version, source));
+            .forEach((version, source) -> planRequests(counter, version, source));
       }
     }
   }
 
-  void sendOrders() {
-    // A filler is published only once it is staged everywhere, like any other transaction.
-    tier.mapNodes("Staging empty versions", writeOrders.entrySet(), this::sendNodeOrders);
-    tier.mapNodes("Completing transactions", publishOrders.entrySet(), this::sendNodeOrders);
+  void sendRequests() {
+    // An empty version is published only once it is staged everywhere, like any other transaction.
+    tier.mapNodes("Staging empty versions", writeRequests.entrySet(), this::sendNodeRequests);
+    tier.mapNodes("Completing transactions", publishRequests.entrySet(), this::sendNodeRequests);
   }
 
-  private void planOrders(ObservedCounter counter, long version, VersionSource source) {
-    long txnId = source.isFiller() ? nextFillerTxnId++ : source.txnId();
+  private void planRequests(ObservedCounter counter, long version, VersionSource source) {
+    long txnId = source.isEmpty() ? nextEmptyTxnId++ : source.txnId();
     Map<ReachedNode, List<StoredReplica>> replicasByNode =
         counter
             .streamUsableReplicas()
-            .filter(replica -> source.isFiller() || replica.hasStaged(txnId))
+            .filter(replica -> source.isEmpty() || replica.hasStaged(txnId))
             .collect(Collectors.groupingBy(StoredReplica::node));
     replicasByNode.forEach(
         (node, replicas) -> {
-          replicas.forEach(replica -> orderedReplicaIds.add(replica.info().getReplicaId()));
-          if (source.isFiller()) {
-            WriteRowsRequest.Builder write = addOrder(writeOrders, node).getWriteRowsBuilder();
-            write
-                .setTxnId(txnId)
-                .addAllColumns(
-                    Lists.transform(
-                        Tables.getKeyColumns(counter.observed().table().definition()),
-                        ColumnDefinition::getColumn));
+          replicas.forEach(replica -> targetReplicaIds.add(replica.info().getReplicaId()));
+          if (source.isEmpty()) {
+            WriteRowsRequest.Builder write = addRequest(writeRequests, node).getWriteRowsBuilder();
+            write.setTxnId(txnId).addAllColumns(counter.observed().table().getKeyColumns());
             replicas.forEach(
                 replica ->
                     write
@@ -82,7 +74,7 @@ final class VersionCompleter {
                         .setReplicaId(replica.info().getReplicaId())
                         .setLast(true));
           }
-          addOrder(publishOrders, node)
+          addRequest(publishRequests, node)
               .getPublishVersionsBuilder()
               .addTransactionsBuilder()
               .setTxnId(txnId)
@@ -92,29 +84,29 @@ final class VersionCompleter {
         });
   }
 
-  private static Request.Builder addOrder(
-      Map<ReachedNode, List<Request.Builder>> orders, ReachedNode node) {
-    Request.Builder order = Request.newBuilder().setEpoch(node.info().getEpoch());
-    orders.computeIfAbsent(node, _ -> new ArrayList<>()).add(order);
-    return order;
+  private static Request.Builder addRequest(
+      Map<ReachedNode, List<Request.Builder>> requests, ReachedNode node) {
+    Request.Builder request = Request.newBuilder().setEpoch(node.info().getEpoch());
+    requests.computeIfAbsent(node, _ -> new ArrayList<>()).add(request);
+    return request;
   }
 
-  private ReachedNode sendNodeOrders(Map.Entry<ReachedNode, List<Request.Builder>> orders) {
-    ReachedNode node = orders.getKey();
-    for (Request.Builder order : orders.getValue()) {
-      Reply reply = tier.callNode(node, order);
+  private ReachedNode sendNodeRequests(Map.Entry<ReachedNode, List<Request.Builder>> requests) {
+    ReachedNode node = requests.getKey();
+    for (Request.Builder request : requests.getValue()) {
+      Reply reply = tier.callNode(node, request);
       for (ReplicaResult result :
           Iterables.concat(
               reply.getWriteRows().getResultsList(), reply.getPublishVersions().getResultsList())) {
         // A publish also reaches the partition's corrupt and quarantined replicas, which may
         // refuse.
-        if (result.getStatus() != Status.OK && orderedReplicaIds.contains(result.getReplicaId())) {
+        if (result.getStatus() != Status.OK && targetReplicaIds.contains(result.getReplicaId())) {
           throw new YardmasterException(
               ErrorCode.REPLICA_UNAVAILABLE,
               "Node %s refused %s for tablet_id=%d with %s: %s"
                   .formatted(
                       node.address(),
-                      order.getBodyCase(),
+                      request.getBodyCase(),
                       result.getTabletId(),
                       result.getStatus(),
                       result.getMessage()));

@@ -35,7 +35,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Storage nodes that obey a legacy coordinator, and Yardmaster coordinators with an empty journal.
+ * Storage nodes that are managed by a legacy coordinator, and Yardmaster coordinators with an empty
+ * journal.
  */
 final class CutOverFixture implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(3);

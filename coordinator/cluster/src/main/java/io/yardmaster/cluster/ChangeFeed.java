@@ -21,9 +21,4 @@ public final class ChangeFeed implements ChangeListener {
   public void onVisible(List<VersionChange> changes) {
     listeners.forEach(listener -> listener.onVisible(changes));
   }
-
-  @Override
-  public void onReset() {
-    listeners.forEach(ChangeListener::onReset);
-  }
 }

@@ -11,12 +11,9 @@ public interface ChangeListener {
   /** Called when this coordinator sends {@code chunks} to the nodes, before their commit. */
   default void onWrite(List<WrittenChunk> chunks) {}
 
-  /** Called after a journal entry has made versions visible, before its image is published. */
-  default void onVisible(List<VersionChange> changes) {}
-
   /**
-   * Called before the image of a snapshot is published. The versions that it skips are not
-   * reported.
+   * Called after a journal entry has made versions visible, before its image is published. The
+   * versions that a snapshot skips are not reported.
    */
-  default void onReset() {}
+  default void onVisible(List<VersionChange> changes) {}
 }

@@ -36,7 +36,7 @@ public final class MasterMethods {
   public static final RpcMethod<CoordinatorStatus, ClusterStatus> HEARTBEAT =
       new RpcMethod<>("master.heartbeat", CoordinatorStatus.parser(), ClusterStatus.parser());
 
-  public static final RpcMethod<AdminRequest, AdminReply> ADMINISTER =
+  public static final RpcMethod<AdminRequest, AdminReply> EXECUTE_ADMIN_REQUEST =
       new RpcMethod<>("master.administer", AdminRequest.parser(), AdminReply.parser());
 
   public static final RpcMethod<ThrottleRequest, ThrottleStatus> THROTTLE =

@@ -111,7 +111,6 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   @Override
   public void loadSnapshot(Path directory) throws IOException {
-    changes.onReset();
     publishImage(SnapshotFiles.readSnapshot(directory, store));
   }
 

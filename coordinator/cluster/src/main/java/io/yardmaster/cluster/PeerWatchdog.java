@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices a paused or cut-off coordinator without the master, which may be that very coordinator. A
- * call can rightly take long, so silence only starts a probe, and the probe decides. Thread-safe
- * without a lock, since event loops share it with thousands of virtual threads.
+ * call can rightly take long, so a late reply only starts a probe, and the probe decides.
+ * Thread-safe without a lock, since event loops share it with thousands of virtual threads.
  */
 final class PeerWatchdog {
   /** The method keeps the name under which release 0.1.0 answers it (S14). */

@@ -153,7 +153,7 @@ public final class RemoteMasterClient implements MasterClient {
         .thenCompose(
             image ->
                 channel.call(
-                    MasterMethods.ADMINISTER,
+                    MasterMethods.EXECUTE_ADMIN_REQUEST,
                     request.toBuilder().setRequestEpoch(image.epoch()).build(),
                     ADMIN_TIMEOUT,
                     ADMIN_TIMEOUT))

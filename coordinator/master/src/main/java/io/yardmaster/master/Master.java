@@ -71,7 +71,7 @@ public final class Master implements LeadershipListener {
     master.register(MasterMethods.HEARTBEAT, ActiveMaster::recordHeartbeat);
     master.register(MasterMethods.THROTTLE, ActiveMaster::exchangeThrottleStatus);
     master.register(MasterMethods.PIN_REPLICAS, ActiveMaster::pinReplicas);
-    master.register(MasterMethods.ADMINISTER, ActiveMaster::executeAdminRequest);
+    master.register(MasterMethods.EXECUTE_ADMIN_REQUEST, ActiveMaster::executeAdminRequest);
     environment.peerServer().registerReportHandler(master::acceptReport);
 
     Settings settings = environment.settings();

@@ -17,8 +17,8 @@ import org.pcollections.TreePMap;
 
 /**
  * The partitions of one table that are not dropped, by key and by name. Temporary partitions are in
- * one nested index for each staging area, and look-ups that do not mention them skip them. Names
- * are unique across all areas. Immutable.
+ * one nested index for each staging area, and lookups that do not mention them skip them. Names are
+ * unique across all areas. Immutable.
  */
 public final class PartitionIndex {
   /** One partition. Its versions and layout are at {@link MetadataImage#getPartition}. */

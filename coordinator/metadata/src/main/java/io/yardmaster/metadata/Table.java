@@ -5,6 +5,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -130,5 +131,12 @@ public record Table(
 
   public Table withEvents(TableEvents newEvents) {
     return new Table(id, databaseId, name, definition, partitions, newEvents);
+  }
+
+  public List<Column> getKeyColumns() {
+    return definition.getColumnsList().stream()
+        .limit(definition.getKeyColumnCount())
+        .map(ColumnDefinition::getColumn)
+        .toList();
   }
 }

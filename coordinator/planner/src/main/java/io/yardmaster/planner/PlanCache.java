@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Plan templates by normalized text, bounded in bytes. Thread-safe.
  *
  * <p>Which literals may vary is known only after binding: in {@code WHERE id = 7 ORDER BY 1} the
- * first may and the second may not. So a look-up takes two steps: the text gives the set of
- * variable arguments, and the text with the values of all other arguments gives the template.
+ * first may and the second may not. So a lookup takes two steps: the text gives the set of variable
+ * arguments, and the text with the values of all other arguments gives the template.
  *
  * <p>Nothing is ever invalidated. A template checks its own assumptions at each use, and is
  * replaced when one fails.

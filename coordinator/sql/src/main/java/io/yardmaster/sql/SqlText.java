@@ -15,8 +15,8 @@ import org.antlr.v4.runtime.misc.Interval;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tokenized SQL text. Tokenizing is much cheaper than parsing, and is all that a look-up in the
- * plan cache needs. Immutable.
+ * Tokenized SQL text. Tokenizing is much cheaper than parsing, and is all that a lookup in the plan
+ * cache needs. Immutable.
  */
 public final class SqlText {
   static final int LEFT_PARENTHESIS = findTokenType("(");

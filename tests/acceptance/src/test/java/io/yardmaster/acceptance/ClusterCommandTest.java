@@ -80,10 +80,10 @@ class ClusterCommandTest {
 
   @Test
   void namesOccupiedPort() throws IOException {
-    try (ServerSocket occupant =
+    try (ServerSocket boundSocket =
         new ServerSocket(ports.getBasePort(), 1, InetAddress.getLoopbackAddress())) {
       assertThat(startCluster().errors())
-          .contains("port %d is in use".formatted(occupant.getLocalPort()));
+          .contains("port %d is in use".formatted(boundSocket.getLocalPort()));
     }
   }
 

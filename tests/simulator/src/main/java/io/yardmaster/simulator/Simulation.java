@@ -129,7 +129,7 @@ public final class Simulation {
     workload.stopTraffic();
     dashboards.stopTraffic();
     scheduler.runFor(Network.MAX_DELAY);
-    runUntilResolved(() -> findUnansweredRequest().or(inspector::findLeftover));
+    runUntilResolved(() -> findUnansweredRequest().or(inspector::findUnconvergedState));
     runRequests(workload::createTables);
     runRequests(workload::probeTables);
   }
@@ -154,7 +154,7 @@ public final class Simulation {
     }
     runRequests(workload::probeTables);
     runRequests(() -> workload.finishPrecommits(txnId -> inspector.countStagedCopies(txnId) == 0));
-    runUntilResolved(inspector::findLeftover);
+    runUntilResolved(inspector::findUnconvergedState);
     runRequests(workload::probeTables);
   }
 

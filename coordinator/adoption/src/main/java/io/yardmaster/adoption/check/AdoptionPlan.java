@@ -17,7 +17,7 @@ public record AdoptionPlan(
     long labelCount,
     List<Finding> findings) {
   /** Returns the start of a range of txn_ids that neither the old nor the new journal uses. */
-  public long getFirstFillerTxnId() {
+  public long getFirstEmptyTxnId() {
     return image.cluster().getFirstTxnId() - AdoptedImageBuilder.TXN_ID_MARGIN / 2;
   }
 

@@ -98,7 +98,7 @@ public final class AdoptionPlanner {
       if (!fence.isInEffect(node.info()) || node.info().getEpoch() != epoch) {
         findings.add(
             Kind.NOT_FENCED.createFinding(
-                "node %s obeys master_address=%s in epoch=%d",
+                "node %s has accepted master_address=%s in epoch=%d",
                 node.address(), node.info().getMasterAddress(), node.info().getEpoch()));
       }
     }

@@ -31,10 +31,10 @@ public record TargetState(
   /** The transaction of one version. */
   public record VersionSource(long txnId) {
     /** A transaction without rows that closes a gap. It has yet to get an id and be staged. */
-    static final VersionSource FILLER = new VersionSource(0);
+    static final VersionSource EMPTY = new VersionSource(0);
 
-    public boolean isFiller() {
-      return equals(FILLER);
+    public boolean isEmpty() {
+      return equals(EMPTY);
     }
   }
 

@@ -84,8 +84,7 @@ record VersionCheck(
         .anyMatch(
             replica ->
                 replica.hasPublished(version)
-                    || (source != null
-                        && (source.isFiller() || replica.hasStaged(source.txnId()))));
+                    || (source != null && (source.isEmpty() || replica.hasStaged(source.txnId()))));
   }
 
   private void checkPublishedVersions(ObservedCounter counter, StoredReplica replica) {

@@ -142,7 +142,7 @@ final class VersionRecovery {
             .reduce(counter.committedVersion(), Math::max);
     // Versions are published in any order (P2), and nothing tells which transaction a gap was for.
     for (long version = getLastMergedVersion(counter) + 1; version < lastVersion; version++) {
-      versions.putIfAbsent(version, VersionSource.FILLER);
+      versions.putIfAbsent(version, VersionSource.EMPTY);
     }
     Set<VersionSource> knownSources = Set.copyOf(versions.values());
     for (long txnId : counter.getStagedTxnIds()) {

@@ -107,7 +107,7 @@ public final class LegacyCoordinator implements AutoCloseable {
         }
       }
     }
-    sendOrders(orders, ALL_NODES, reply -> reply.getCreateReplicas().getResultsList());
+    sendRequests(orders, ALL_NODES, reply -> reply.getCreateReplicas().getResultsList());
     catalog.tables.add(table);
     return table;
   }
@@ -163,7 +163,8 @@ public final class LegacyCoordinator implements AutoCloseable {
                     .getWriteRowsBuilder()
                     .setTxnId(transaction.id())
                     .addAllColumns(table.getColumns()));
-    Set<Long> stagedIds = sendOrders(orders, nodes, reply -> reply.getWriteRows().getResultsList());
+    Set<Long> stagedIds =
+        sendRequests(orders, nodes, reply -> reply.getWriteRows().getResultsList());
     return haveMajorities(
         listTablets(transaction.partitions()), replica -> stagedIds.contains(replica.id()));
   }
@@ -198,7 +199,7 @@ public final class LegacyCoordinator implements AutoCloseable {
     Request.Builder order =
         Request.newBuilder()
             .setPublishVersions(PublishVersionsRequest.newBuilder().addTransactions(versions));
-    sendOrders(
+    sendRequests(
         copyForEachNode(order, partitions),
         nodes,
         reply -> reply.getPublishVersions().getResultsList());
@@ -229,7 +230,7 @@ public final class LegacyCoordinator implements AutoCloseable {
                 .addLimitsBuilder()
                 .setPartitionId(partition.id())
                 .setVersion(partition.visibleVersion().get()));
-    sendOrders(copyForEachNode(order, partitions), ALL_NODES, _ -> List.of());
+    sendRequests(copyForEachNode(order, partitions), ALL_NODES, _ -> List.of());
   }
 
   /** Orders the nodes to drop the partition's replicas, and returns how many of them did. */
@@ -246,7 +247,8 @@ public final class LegacyCoordinator implements AutoCloseable {
                       .setTabletId(tablet.id())
                       .setReplicaId(replica.id()));
     }
-    return sendOrders(orders, ALL_NODES, reply -> reply.getDropReplicas().getResultsList()).size();
+    return sendRequests(orders, ALL_NODES, reply -> reply.getDropReplicas().getResultsList())
+        .size();
   }
 
   /** Scans the visible versions on {@code nodes}. */
@@ -376,8 +378,8 @@ public final class LegacyCoordinator implements AutoCloseable {
     return rows;
   }
 
-  /** Returns the ids of the replicas that obeyed. */
-  private Set<Long> sendOrders(
+  /** Returns the ids of the replicas that replied with OK. */
+  private Set<Long> sendRequests(
       Map<LegacyNode, Request.Builder> orders,
       Predicate<LegacyNode> nodes,
       Function<Reply, List<ReplicaResult>> getResults) {

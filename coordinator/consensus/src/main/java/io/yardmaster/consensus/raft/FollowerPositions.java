@@ -6,11 +6,14 @@ import java.time.Duration;
 
 /** How far the members that answer this leader's heartbeats have copied its log. Thread-safe. */
 final class FollowerPositions {
-  /** A member that is silent for longer is not catching up, and no log is retained for it. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+  /**
+   * A member that answers no heartbeat for longer is not catching up, and no log is retained for
+   * it.
+   */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
   private final Cache<String, Long> indexesByAddress =
-      CacheBuilder.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
+      CacheBuilder.newBuilder().expireAfterWrite(HEARTBEAT_TIMEOUT).build();
 
   /** {@code index} is 0 for a member that needs a snapshot or is copying one. */
   void recordPosition(String address, long index) {

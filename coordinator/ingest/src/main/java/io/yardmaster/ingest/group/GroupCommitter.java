@@ -111,7 +111,7 @@ public final class GroupCommitter implements LoadCommitter {
     long nextCheckDelay = RECHECK_NANOS;
     for (LoadGroup group : queue.findUnblockedGroups()) {
       long arrivalNanos = group.getFirstLoad().arrivalNanos();
-      // Pacing alone must not make a load with a short timeout fail.
+      // The rate limiter's delay alone must not make a load with a short timeout fail.
       long maxDelayNanos = (group.getFirstLoad().load().deadlineNanos() - arrivalNanos) / 2;
       VersionDelay delay =
           context

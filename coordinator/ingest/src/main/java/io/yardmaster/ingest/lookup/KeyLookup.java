@@ -1,6 +1,5 @@
 package io.yardmaster.ingest.lookup;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
@@ -20,9 +19,7 @@ import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.LoadLabel;
-import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.LocalDateTime;
@@ -144,11 +141,7 @@ public record KeyLookup(
       Collection<Batch> batches,
       MetadataImage image,
       long deadlineNanos) {
-    TableDefinition definition = rule.table().definition();
-    List<Column> keyColumns =
-        Lists.transform(
-            definition.getColumnsList().subList(0, definition.getKeyColumnCount()),
-            ColumnDefinition::getColumn);
+    List<Column> keyColumns = rule.table().getKeyColumns();
     List<Column> columns =
         Stream.concat(keyColumns.stream(), rule.getReadColumns().stream()).toList();
 

@@ -37,7 +37,7 @@ public final class MasterSettings {
           "placement_group_size",
           8,
           1,
-          "Buckets of a partition that share their nodes. A load or scan calls that many times fewer nodes, and each of them compacts that many times more of the partition's rowsets.");
+          "Number of buckets of a partition that are placed on the same nodes. With a higher value, loads and scans call fewer nodes, but the partition's compaction is concentrated on them.");
   public static final Setting<Integer> PLACEMENT_PERIOD =
       Setting.ofInt(
           "placement_period",

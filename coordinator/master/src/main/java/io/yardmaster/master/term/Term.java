@@ -68,7 +68,7 @@ public final class Term {
     return environment.settings().get(setting);
   }
 
-  /** Returns the committed state. Orders follow from it alone, never from proposals (S2). */
+  /** Returns the committed state. Node commands follow from it alone, never from proposals (S2). */
   public MetadataImage getImage() {
     return journalWriter.getImage();
   }

@@ -103,7 +103,7 @@ public final class Publisher {
       return;
     }
     boolean isOverdue = term.hasElapsed(REPAIR_DELAY, publication.startNanos);
-    boolean needsEvidence = publication.phase != Phase.VISIBLE;
+    boolean needsAcknowledgments = publication.phase != Phase.VISIBLE;
     publication.forEachUnconfirmedReplica(
         (partition, bucket, slot) -> {
           long nodeId = partition.layout().getNodeId(slot);
@@ -112,7 +112,7 @@ public final class Publisher {
             repairs.checkTablet(partition.id(), bucket);
           }
         });
-    if (needsEvidence || !isOverdue) {
+    if (needsAcknowledgments || !isOverdue) {
       publication.forEachUnconfirmedReplica(
           (partition, _, slot) -> {
             long nodeId = partition.layout().getNodeId(slot);
@@ -123,7 +123,7 @@ public final class Publisher {
     }
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
-    if (needsEvidence || !publication.pendingNodeIds.isEmpty()) {
+    if (needsAcknowledgments || !publication.pendingNodeIds.isEmpty()) {
       term.schedule(
           BACKOFF.getDelay(retryCount),
           () -> sendToUnconfirmedReplicas(publication, retryCount + 1));

@@ -195,7 +195,7 @@ record RecycleReplay(MetadataDelta delta) {
     };
   }
 
-  private void dropPartition(Partition partition, boolean force) {
+  void dropPartition(Partition partition, boolean force) {
     new PartitionReplay(delta).unlinkPartition(partition);
     discardObject(RecycledObject.Kind.PARTITION, partition.id(), force);
   }

@@ -9,7 +9,6 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
-import io.yardmaster.metadata.proto.RecycledObject;
 
 /**
  * Installs and drops temporary partitions. A load that races a replacement either commits first,
@@ -42,7 +41,7 @@ record ReplacementReplay(MetadataDelta delta) {
         if (!command.getForce()) {
           requireNoPrecommit("drop a partition of", partition);
         }
-        discardPartition(partition, /* force= */ true);
+        new RecycleReplay(delta).dropPartition(partition, /* force= */ true);
       }
     }
   }
@@ -60,7 +59,9 @@ record ReplacementReplay(MetadataDelta delta) {
         table.name(),
         partition.committedVersion(),
         removal.getExpectedVersion());
-    discardPartition(partition, force || partition.committedVersion() == Partition.INITIAL_VERSION);
+    new RecycleReplay(delta)
+        .dropPartition(
+            partition, force || partition.committedVersion() == Partition.INITIAL_VERSION);
   }
 
   private void installPartition(Table table, Command.ReplacePartitions.Addition addition) {
@@ -95,10 +96,5 @@ record ReplacementReplay(MetadataDelta delta) {
 
   private void requireNoPrecommit(String operation, Partition partition) {
     new RecycleReplay(delta).requireNoPrecommit(operation, other -> other.id() == partition.id());
-  }
-
-  private void discardPartition(Partition partition, boolean force) {
-    new PartitionReplay(delta).unlinkPartition(partition);
-    new RecycleReplay(delta).discardObject(RecycledObject.Kind.PARTITION, partition.id(), force);
   }
 }

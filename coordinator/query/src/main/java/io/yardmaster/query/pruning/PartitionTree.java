@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The bounds of a table's partitions. Range partitions form a binary tree in which each node spans
- * its children, so that a look-up tests a logarithmic number of bounds. Immutable.
+ * its children, so that a lookup tests a logarithmic number of bounds. Immutable.
  */
 final class PartitionTree {
   sealed interface Node {

@@ -121,7 +121,7 @@ final class DeltaBuilder {
    * images that are read, and not folded, show only the last of a key's versions in a group.
    */
   private static List<List<VisibleWrite>> groupWrites(Table table, List<VisibleWrite> writes) {
-    List<Column> keyColumns = KeyImages.getKeyColumns(table);
+    List<Column> keyColumns = table.getKeyColumns();
     List<List<VisibleWrite>> groups = new ArrayList<>();
     Set<List<@Nullable Object>> groupKeys = new HashSet<>();
     VisibleWrite previous = null;

@@ -4,7 +4,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.Column;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -38,18 +37,11 @@ final class KeyImages {
   KeyImages(Table table, List<Column> readerColumns, List<VisibleWrite.Rows> writes) {
     this.table = table;
     this.writes = writes;
-    keyColumns = getKeyColumns(table);
+    keyColumns = table.getKeyColumns();
     columns = ColumnRows.mergeColumns(keyColumns, readerColumns);
     keys = new KeyTable(ColumnRows.getTypes(keyColumns));
     writes.forEach(write -> keys.addKeys(write.rows().selectColumns(keyColumns)));
     images = new BatchBuilder(ColumnRows.getTypes(columns), 2 * keys.size());
-  }
-
-  static List<Column> getKeyColumns(Table table) {
-    return table.definition().getColumnsList().stream()
-        .limit(table.definition().getKeyColumnCount())
-        .map(ColumnDefinition::getColumn)
-        .toList();
   }
 
   /** Returns the columns of the images, which start with the key. */

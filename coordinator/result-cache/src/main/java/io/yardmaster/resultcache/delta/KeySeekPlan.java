@@ -75,7 +75,7 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
       List<Column> columns,
       Batch keys,
       int minPrefixLength) {
-    List<Column> keyColumns = KeyImages.getKeyColumns(table);
+    List<Column> keyColumns = table.getKeyColumns();
     List<Integer> distributionIndexes =
         table.definition().getDistribution().getColumnIdsList().stream()
             .map(columnId -> ColumnRows.findColumn(keyColumns, columnId))

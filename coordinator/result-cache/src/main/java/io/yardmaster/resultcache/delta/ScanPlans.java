@@ -3,6 +3,7 @@ package io.yardmaster.resultcache.delta;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCodec;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
@@ -35,11 +36,7 @@ final class ScanPlans {
   static PlanNode.Scan createScan(List<Column> columns, List<Expr> conjuncts) {
     PlanNode.Scan.Builder scan = PlanNode.Scan.newBuilder().addAllColumns(columns);
     if (!conjuncts.isEmpty()) {
-      scan.setPredicate(
-          ExpressionCodec.encode(
-              conjuncts.size() == 1
-                  ? conjuncts.getFirst()
-                  : new Expr.Call("and", Types.BOOLEAN, conjuncts)));
+      scan.setPredicate(ExpressionCodec.encode(Expressions.createConjunction(conjuncts)));
     }
     return scan.build();
   }

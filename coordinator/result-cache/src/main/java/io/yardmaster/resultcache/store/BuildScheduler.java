@@ -74,8 +74,8 @@ final class BuildScheduler {
   void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
     ViewScanner scanner = scannerFactory.apply(image);
     if (claims.getFirst().isReplacement || areCopiesDisabled) {
-      queueScans(
-          claims, scanner); // A peer's state may be as exhausted or wrong as the dropped one.
+      // A peer's state may have the same depleted reserve or defect as the dropped one.
+      queueScans(claims, scanner);
     } else {
       var _ =
           copier

@@ -35,14 +35,14 @@ final class EntryRefresher {
     for (CacheEntry entry : store.listStoredEntries()) {
       if (Math.floorMod(HashCommon.mix(entry.getKey().partitionId()), GROUP_COUNT) == group) {
         PartitionTablets tablets = entry.findTablets(image);
-        if (tablets != null && isWorthRefreshing(entry, tablets.estimateScanCost())) {
+        if (tablets != null && shouldRefreshEntry(entry, tablets.estimateScanCost())) {
           var _ = entry.getState(tablets.getVersion(), tablets.estimateScanCost());
         }
       }
     }
   }
 
-  private boolean isWorthRefreshing(CacheEntry entry, long scanCost) {
+  private boolean shouldRefreshEntry(CacheEntry entry, long scanCost) {
     Duration idleTime = entry.getStatistics().getIdleTime(clock.nanoTime());
     return idleTime.compareTo(MAX_IDLE_TIME) < 0
         && idleTime.toSeconds() * COST_PER_IDLE_SECOND < scanCost;

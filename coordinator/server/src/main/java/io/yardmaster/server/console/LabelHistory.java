@@ -27,7 +27,7 @@ record LabelHistory(
     @Nullable FailedLoad lastFailure) {
   static LabelHistory collect(
       MetadataView metadata, Incidents incidents, Database database, String label) {
-    // First, so that a load which ends meanwhile is not missed by both look-ups.
+    // First, so that a load which ends meanwhile is not missed by both lookups.
     ListIncidentsReply attempts =
         incidents
             .listIncidents(

@@ -24,7 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 
-/** Runs one SQL statement, as change-data-capture connectors do for DDL and schema look-ups. */
+/** Runs one SQL statement, as change-data-capture connectors do for DDL and schema lookups. */
 record QueryRoute(SessionManager sessions) implements BasicAuthentication.AuthenticatedRoute {
   private static final int MAX_REQUEST_BYTES = 256 * 1024;
   private static final long MAX_RESULT_BYTES = 1 << 20;

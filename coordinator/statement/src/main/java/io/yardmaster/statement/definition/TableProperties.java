@@ -30,7 +30,7 @@ final class TableProperties {
       Pattern.compile("tag\\.location\\.default\\s*:\\s*(\\d+)");
 
   /** These tune Doris's storage engine and change no result. They are stored and printed. */
-  private static final ImmutableSet<String> INERT_NAMES =
+  private static final ImmutableSet<String> IGNORED_NAMES =
       ImmutableSet.of(
           "bloom_filter_columns",
           "bloom_filter_fpp",
@@ -115,7 +115,7 @@ final class TableProperties {
         Maps.filterEntries(
             properties,
             property ->
-                !isInert(property) && !property.getKey().startsWith(DYNAMIC_PARTITION_PREFIX)));
+                !isIgnored(property) && !property.getKey().startsWith(DYNAMIC_PARTITION_PREFIX)));
   }
 
   static void checkPartitionProperties(Map<String, String> properties, TableDefinition table) {
@@ -124,7 +124,7 @@ final class TableProperties {
       throw createUnsupportedError(
           "A partition with another %s than its table".formatted(REPLICATION_NUM));
     }
-    Clauses.refuseProperties(Maps.filterEntries(properties, property -> !isInert(property)));
+    Clauses.refuseProperties(Maps.filterEntries(properties, property -> !isIgnored(property)));
   }
 
   /** Returns the properties that recreate {@code table}. */
@@ -149,13 +149,13 @@ final class TableProperties {
     return properties;
   }
 
-  private static boolean isInert(Map.Entry<String, String> property) {
+  private static boolean isIgnored(Map.Entry<String, String> property) {
     String name = property.getKey();
     return switch (name) {
       case "min_load_replica_num" -> property.getValue().equals("-1"); // -1 means a majority.
       case "binlog.enable" -> property.getValue().equalsIgnoreCase("false");
       default ->
-          INERT_NAMES.contains(name)
+          IGNORED_NAMES.contains(name)
               || name.startsWith("time_series_compaction_")
               || name.startsWith("binlog.");
     };

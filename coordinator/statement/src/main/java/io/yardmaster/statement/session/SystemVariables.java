@@ -112,7 +112,7 @@ public final class SystemVariables {
               "sql_mode", "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES", SystemVariables::parseSqlMode));
 
   /** Clients set these to tune Doris or MySQL. They change no result, and have no effect here. */
-  private static final ImmutableList<SystemVariable> INERT =
+  private static final ImmutableList<SystemVariable> IGNORED =
       ImmutableList.of(
           ofFlag("enable_fallback_to_original_planner", false),
           ofFlag("enable_nereids_planner", true),
@@ -166,7 +166,7 @@ public final class SystemVariables {
       ImmutableSortedMap.<String, SystemVariable>naturalOrder()
           .putAll(
               Maps.uniqueIndex(
-                  Iterables.concat(ASSIGNABLE, INERT, CONSTANTS), SystemVariable::name))
+                  Iterables.concat(ASSIGNABLE, IGNORED, CONSTANTS), SystemVariable::name))
           .put("tx_isolation", ISOLATION)
           .put("tx_read_only", READ_ONLY)
           .buildOrThrow();

@@ -112,7 +112,7 @@ public record ClusterInspector(SimulatedCluster cluster) {
   }
 
   /** Describes anything that an idle, fully repaired cluster would not have. */
-  public Optional<String> findLeftover() {
+  public Optional<String> findUnconvergedState() {
     MetadataImage image = cluster.getCommittedImage();
     if (!image.unfinishedTransactions().isEmpty()) {
       return Optional.of("unfinished transactions " + image.unfinishedTransactions().keySet());
@@ -124,12 +124,12 @@ public record ClusterInspector(SimulatedCluster cluster) {
       return Optional.of("a decommissioned node has not been dropped");
     }
     return findUnrepairedTablet(image)
-        .or(this::findLeftoverOnNodes)
+        .or(this::findUnconvergedNodeState)
         .or(this::findDivergedTablet)
         .or(this::findUnsettledCoordinator);
   }
 
-  private Optional<String> findLeftoverOnNodes() {
+  private Optional<String> findUnconvergedNodeState() {
     MetadataImage image = cluster.getCommittedImage();
     Set<ReplicaModel> placedReplicas =
         image.partitions().values().stream()

@@ -28,8 +28,8 @@ import java.util.function.Supplier;
  * bytes between any two members, in either direction, without privileges.
  *
  * <p>Blocked bytes are delivered when the block is lifted, as TCP would retransmit them. That is
- * the hard case for fencing: orders arrive long after their master was replaced. Clients are never
- * affected. Thread-safe.
+ * the hard case for fencing: commands arrive long after their master was replaced. Clients are
+ * never affected. Thread-safe.
  */
 public final class FaultyNetwork implements AutoCloseable {
   private static final Duration FOREVER = Duration.ofDays(365);
@@ -127,7 +127,7 @@ public final class FaultyNetwork implements AutoCloseable {
     try (clientSocket;
         Socket serverSocket =
             new Socket(InetAddress.ofLiteral(PortPlan.HOST), server.listenPort())) {
-      // The look-up is slow, so it waits until a rule needs it.
+      // The lookup is slow, so it waits until a rule needs it.
       Supplier<Optional<Member>> client =
           Suppliers.memoize(() -> SocketOwners.findPeer(cluster, clientSocket));
       CompletableFuture.anyOf(

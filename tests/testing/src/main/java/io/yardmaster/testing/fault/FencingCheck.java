@@ -19,12 +19,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Tests promise 4 with real orders of a replaced master.
+ * Tests promise 4 with real commands of a replaced master.
  *
  * <p>Under traffic, the network holds back what the master sends to the nodes, and the master is
  * paused. After a new master has taken over and the traffic has ended, the old one is resumed and
- * its orders are delivered. The nodes' counters must show the refusals, and their replicas must be
- * unchanged.
+ * its commands are delivered. The nodes' counters must show the refusals, and their replicas must
+ * be unchanged.
  */
 public final class FencingCheck {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -34,11 +34,11 @@ public final class FencingCheck {
 
   private static final Duration QUIET_DURATION = Duration.ofSeconds(2);
 
-  /** {@code refusedOrders} counts the orders that got {@code STALE_EPOCH}, by method. */
-  public record Result(Map<String, Long> refusedOrders, List<Violation> violations) {}
+  /** {@code refusedCommands} counts the commands that got {@code STALE_EPOCH}, by method. */
+  public record Result(Map<String, Long> refusedCommands, List<Violation> violations) {}
 
   /**
-   * What a stale order could change. Staged rowsets are apart, since the new master aborts some.
+   * What a stale command could change. Staged rowsets are apart, since the new master aborts some.
    */
   private record NodeState(long epoch, Set<ReplicaInfo> replicas, Set<Long> stagedTransactionIds) {
     boolean isUnchangedSince(NodeState earlier) {
@@ -61,7 +61,7 @@ public final class FencingCheck {
     Member master = cluster.waitForMaster();
     long oldEpoch =
         cluster.getNodes().stream().mapToLong(node -> readState(node).epoch()).max().orElseThrow();
-    Fault heldOrders = network.blockOneWay(List.of(master), cluster.getNodes());
+    Fault heldCommands = network.blockOneWay(List.of(master), cluster.getNodes());
     Polling.sleep(HOLD_DURATION);
     Fault pause = new FaultInjector(cluster).pauseMember(master);
     // Without its peers, the old master wakes up believing that it still leads.
@@ -74,22 +74,22 @@ public final class FencingCheck {
       return new ReplicaAudit(cluster.getNodes())
           .verifyRepair(TIMEOUT)
           .map(violation -> new Result(Map.of(), List.of(violation)))
-          .orElseGet(() -> deliverOnlyStaleOrders(master, List.of(pause, heldOrders)));
+          .orElseGet(() -> deliverOnlyStaleCommands(master, List.of(pause, heldCommands)));
     }
   }
 
-  /** The new master may be moving replicas, so its orders are held back during the comparison. */
-  private Result deliverOnlyStaleOrders(Member oldMaster, List<Fault> faults) {
+  /** The new master may be moving replicas, so its commands are held back during the comparison. */
+  private Result deliverOnlyStaleCommands(Member oldMaster, List<Fault> faults) {
     List<Member> others =
         cluster.getCoordinators().stream().filter(member -> !member.equals(oldMaster)).toList();
     try (Fault _ = network.blockOneWay(others, cluster.getNodes())) {
-      // Lets the orders that have already reached the nodes finish. A clone can take longer.
+      // Lets the commands that have already reached the nodes finish. A clone can take longer.
       Polling.sleep(QUIET_DURATION);
       Polling.requireWithin(
           TIMEOUT,
           "the new master's clones to end",
           () -> others.stream().allMatch(FencingCheck::reportsNoClones));
-      return deliverStaleOrders(faults);
+      return deliverStaleCommands(faults);
     }
   }
 
@@ -100,7 +100,7 @@ public final class FencingCheck {
         .isPresent();
   }
 
-  private Result deliverStaleOrders(List<Fault> faults) {
+  private Result deliverStaleCommands(List<Fault> faults) {
     Map<Member, NodeState> earlierStates =
         cluster.getNodes().stream()
             .collect(Collectors.toMap(node -> node, FencingCheck::readState));
@@ -122,7 +122,7 @@ public final class FencingCheck {
                 entry ->
                     new Violation(
                         Violation.Kind.UNFENCED,
-                        entry.getKey() + " changed when the old master's orders arrived"))
+                        entry.getKey() + " changed when the old master's commands arrived"))
             .toList());
   }
 
