@@ -324,7 +324,7 @@ class CutOverTest {
         () -> !exportManifest("repair.jsonl").contains("\"state\""));
     fixture.verifyRepair();
     tier.verifyRows();
-    assertThat(tier.legacyOrders).isNotDone();
+    assertThat(tier.legacyCommands).isNotDone();
     assertThat(legacy.getStaleEpochCount()).isPositive();
   }
 

@@ -25,8 +25,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The data of a legacy coordinator that keeps sending orders. One node is down, another has lagging
- * replicas, and transactions are in every state.
+ * The data of a legacy coordinator that keeps sending commands. One node is down, another has
+ * lagging replicas, and transactions are in every state.
  */
 final class LegacyTier implements AutoCloseable {
   private static final int LAGGING_NODE_INDEX = 0;
@@ -43,7 +43,7 @@ final class LegacyTier implements AutoCloseable {
   LegacyTransaction precommitted;
   LegacyTransaction abandoned;
   List<LegacyRow> precommittedRows;
-  final Future<?> legacyOrders;
+  final Future<?> legacyCommands;
   final Path manifestFile;
 
   LegacyTier(CutOverFixture fixture) throws IOException {
@@ -58,8 +58,8 @@ final class LegacyTier implements AutoCloseable {
     leaveUnfinishedTransactions();
     fixture.cluster.getProcess(fixture.cluster.getNodes().get(DOWN_NODE_INDEX)).kill();
     legacy.exportManifest(manifestFile);
-    legacyOrders =
-        legacyTimer.scheduleWithFixedDelay(this::sendLegacyOrders, 0, 100, TimeUnit.MILLISECONDS);
+    legacyCommands =
+        legacyTimer.scheduleWithFixedDelay(this::sendLegacyCommands, 0, 100, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -115,7 +115,7 @@ final class LegacyTier implements AutoCloseable {
     abandoned = fixture.stageRows(events, "abandoned", fixture.createRows(events, 10));
   }
 
-  private void sendLegacyOrders() {
+  private void sendLegacyCommands() {
     legacy.sendHeartbeats();
     List<LegacyRow> busyRows = expectedRows.get("busy");
     List<LegacyRow> rows =

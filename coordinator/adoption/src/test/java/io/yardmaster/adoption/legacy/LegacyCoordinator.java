@@ -92,11 +92,11 @@ public final class LegacyCoordinator implements AutoCloseable {
             model,
             Stream.generate(() -> placePartition(bucketCount)).limit(partitionCount).toList());
     Schema schema = table.getSchema();
-    Map<LegacyNode, Request.Builder> orders = new HashMap<>();
+    Map<LegacyNode, Request.Builder> commands = new HashMap<>();
     for (Partition partition : table.partitions()) {
       for (Tablet tablet : partition.tablets()) {
         for (Replica replica : tablet.replicas()) {
-          getRequest(orders, replica)
+          getRequest(commands, replica)
               .getCreateReplicasBuilder()
               .addReplicasBuilder()
               .setTableId(table.id())
@@ -107,7 +107,7 @@ public final class LegacyCoordinator implements AutoCloseable {
         }
       }
     }
-    sendRequests(orders, ALL_NODES, reply -> reply.getCreateReplicas().getResultsList());
+    sendRequests(commands, ALL_NODES, reply -> reply.getCreateReplicas().getResultsList());
     catalog.tables.add(table);
     return table;
   }
@@ -141,11 +141,11 @@ public final class LegacyCoordinator implements AutoCloseable {
     LegacyTable table = transaction.table();
     Map<Long, List<LegacyRow>> rowsByTablet =
         rows.stream().collect(Collectors.groupingBy(row -> routeRow(table, row).id()));
-    Map<LegacyNode, Request.Builder> orders = new HashMap<>();
+    Map<LegacyNode, Request.Builder> commands = new HashMap<>();
     for (Tablet tablet : listTablets(transaction.partitions())) {
       ColumnBatch batch = LegacyRow.encodeRows(rowsByTablet.getOrDefault(tablet.id(), List.of()));
       for (Replica replica : tablet.replicas()) {
-        getRequest(orders, replica)
+        getRequest(commands, replica)
             .getWriteRowsBuilder()
             .addItemsBuilder()
             .setTabletId(tablet.id())
@@ -155,16 +155,16 @@ public final class LegacyCoordinator implements AutoCloseable {
             .setTotalRowCount(batch.getRowCount());
       }
     }
-    orders
+    commands
         .values()
         .forEach(
-            order ->
-                order
+            command ->
+                command
                     .getWriteRowsBuilder()
                     .setTxnId(transaction.id())
                     .addAllColumns(table.getColumns()));
     Set<Long> stagedIds =
-        sendRequests(orders, nodes, reply -> reply.getWriteRows().getResultsList());
+        sendRequests(commands, nodes, reply -> reply.getWriteRows().getResultsList());
     return haveMajorities(
         listTablets(transaction.partitions()), replica -> stagedIds.contains(replica.id()));
   }
@@ -196,11 +196,11 @@ public final class LegacyCoordinator implements AutoCloseable {
                 .addPartitionsBuilder()
                 .setPartitionId(partition.id())
                 .setVersion(transaction.versions().get(partition.id())));
-    Request.Builder order =
+    Request.Builder command =
         Request.newBuilder()
             .setPublishVersions(PublishVersionsRequest.newBuilder().addTransactions(versions));
     sendRequests(
-        copyForEachNode(order, partitions),
+        copyForEachNode(command, partitions),
         nodes,
         reply -> reply.getPublishVersions().getResultsList());
     for (Partition partition : transaction.partitions()) {
@@ -222,32 +222,32 @@ public final class LegacyCoordinator implements AutoCloseable {
   }
 
   public synchronized void raiseCompactionLimits(List<Partition> partitions) {
-    Request.Builder order = Request.newBuilder();
+    Request.Builder command = Request.newBuilder();
     partitions.forEach(
         partition ->
-            order
+            command
                 .getSetCompactionLimitsBuilder()
                 .addLimitsBuilder()
                 .setPartitionId(partition.id())
                 .setVersion(partition.visibleVersion().get()));
-    sendRequests(copyForEachNode(order, partitions), ALL_NODES, _ -> List.of());
+    sendRequests(copyForEachNode(command, partitions), ALL_NODES, _ -> List.of());
   }
 
-  /** Orders the nodes to drop the partition's replicas, and returns how many of them did. */
+  /** Tells the nodes to drop the partition's replicas, and returns how many of them did. */
   public synchronized int dropReplicas(Partition partition) {
-    Map<LegacyNode, Request.Builder> orders = new HashMap<>();
+    Map<LegacyNode, Request.Builder> commands = new HashMap<>();
     for (Tablet tablet : partition.tablets()) {
       tablet
           .replicas()
           .forEach(
               replica ->
-                  getRequest(orders, replica)
+                  getRequest(commands, replica)
                       .getDropReplicasBuilder()
                       .addReplicasBuilder()
                       .setTabletId(tablet.id())
                       .setReplicaId(replica.id()));
     }
-    return sendRequests(orders, ALL_NODES, reply -> reply.getDropReplicas().getResultsList())
+    return sendRequests(commands, ALL_NODES, reply -> reply.getDropReplicas().getResultsList())
         .size();
   }
 
@@ -380,13 +380,13 @@ public final class LegacyCoordinator implements AutoCloseable {
 
   /** Returns the ids of the replicas that replied with OK. */
   private Set<Long> sendRequests(
-      Map<LegacyNode, Request.Builder> orders,
+      Map<LegacyNode, Request.Builder> commands,
       Predicate<LegacyNode> nodes,
       Function<Reply, List<ReplicaResult>> getResults) {
     Map<Long, Long> versions =
         mapConcurrently(
-                orders.keySet().stream().filter(nodes).toList(),
-                node -> getResults.apply(callNode(node, orders.get(node))))
+                commands.keySet().stream().filter(nodes).toList(),
+                node -> getResults.apply(callNode(node, commands.get(node))))
             .flatMap(List::stream)
             .filter(result -> result.getStatus() == Status.OK)
             .collect(
@@ -427,12 +427,12 @@ public final class LegacyCoordinator implements AutoCloseable {
   }
 
   private static Map<LegacyNode, Request.Builder> copyForEachNode(
-      Request.Builder order, List<Partition> partitions) {
+      Request.Builder command, List<Partition> partitions) {
     return listTablets(partitions).stream()
         .flatMap(tablet -> tablet.replicas().stream())
         .map(Replica::node)
         .distinct()
-        .collect(Collectors.toMap(node -> node, _ -> order.clone()));
+        .collect(Collectors.toMap(node -> node, _ -> command.clone()));
   }
 
   private static Request.Builder getRequest(

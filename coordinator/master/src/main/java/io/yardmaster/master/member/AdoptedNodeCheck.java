@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks a node that an adoption did not reach. The previous coordinator could order it until this
- * master's first heartbeat, so its replicas may hold other rows under version numbers that this
- * journal has used since. A comparison with the current versions would not show that; one with the
- * versions at the adoption does.
+ * Checks a node that an adoption did not reach. The previous coordinator could send it commands
+ * until this master's first heartbeat, so its replicas may hold other rows under version numbers
+ * that this journal has used since. A comparison with the current versions would not show that; one
+ * with the versions at the adoption does.
  */
 record AdoptedNodeCheck(Term term, long nodeId) {
   private static final Logger logger = LoggerFactory.getLogger(AdoptedNodeCheck.class);

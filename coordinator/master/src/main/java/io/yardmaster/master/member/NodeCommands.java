@@ -28,9 +28,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Sends the commands that several components need. Callers derive them from committed state (S2).
- * An order without a callback is not retried: if it is lost, the node's next report causes it
- * again.
+ * Sends the commands that several components need. Callers derive them from committed state (S2). A
+ * command without a callback is not retried: if it is lost, the node's next report causes it again.
  */
 public final class NodeCommands {
   /** Covers an fsync on a busy node. */
@@ -149,11 +148,14 @@ public final class NodeCommands {
   }
 
   private void sendCompactionLimits(long nodeId) {
-    SetCompactionLimitsRequest.Builder order = SetCompactionLimitsRequest.newBuilder();
+    SetCompactionLimitsRequest.Builder command = SetCompactionLimitsRequest.newBuilder();
     for (Long2LongMap.Entry limit : unsentLimitsByNode.remove(nodeId).long2LongEntrySet()) {
-      order.addLimitsBuilder().setPartitionId(limit.getLongKey()).setVersion(limit.getLongValue());
+      command
+          .addLimitsBuilder()
+          .setPartitionId(limit.getLongKey())
+          .setVersion(limit.getLongValue());
     }
-    term.callNode(term.newRequest(nodeId).setSetCompactionLimits(order), TIMEOUT, _ -> {});
+    term.callNode(term.newRequest(nodeId).setSetCompactionLimits(command), TIMEOUT, _ -> {});
   }
 
   private ReplicaCommandQueue getQueue(long nodeId) {

@@ -332,7 +332,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
                 .plusSeconds(sizeBytes / ASSUMED_CLONE_BYTES_PER_SECOND)
                 .multipliedBy(1L << Math.min(cloneTimeoutCount, 12)),
             MAX_CLONE_TIMEOUT);
-    CloneReplicaRequest.Builder order =
+    CloneReplicaRequest.Builder command =
         CloneReplicaRequest.newBuilder()
             .setTabletId(tablet.id())
             .setReplicaId(clone.destination().id())
@@ -350,7 +350,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             clone.destination().isVoting(),
             () ->
                 term.callNode(
-                    term.newRequest(destinationNodeId).setCloneReplica(order),
+                    term.newRequest(destinationNodeId).setCloneReplica(command),
                     timeout.plus(NodeCommands.TIMEOUT),
                     reply -> {
                       cloneDestinationId = 0;

@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds a term's commands to a node until the first heartbeat to it has ended. Only a heartbeat
- * raises the epoch (O1), so an earlier order would be refused and then wait for its backoff. A held
- * order also ends the delay of that heartbeat.
+ * raises the epoch (O1), so an earlier command would be refused and then wait for its backoff. A
+ * held command also ends the delay of that heartbeat.
  */
 final class PendingCommandQueue {
   private static final Logger logger = LoggerFactory.getLogger(PendingCommandQueue.class);
@@ -48,16 +48,16 @@ final class PendingCommandQueue {
   }
 
   /** Call it after each heartbeat, whatever its outcome. */
-  void releaseOrders(long nodeId) {
+  void releaseCommands(long nodeId) {
     if (!openNodeIds.add(nodeId)) {
       return;
     }
     if (openNodeIds.size() == initialNodeCount) {
       logger.info("The first heartbeats to all {} nodes have ended", initialNodeCount);
     }
-    List<Runnable> heldOrders = commandsByNode.remove(nodeId);
-    if (heldOrders != null) {
-      heldOrders.forEach(Runnable::run);
+    List<Runnable> heldCommands = commandsByNode.remove(nodeId);
+    if (heldCommands != null) {
+      heldCommands.forEach(Runnable::run);
     }
   }
 }

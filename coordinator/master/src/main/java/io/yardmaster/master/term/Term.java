@@ -133,7 +133,7 @@ public final class Term {
           TrafficClass.HEARTBEAT,
           message,
           timeout,
-          callback.andThen(_ -> pendingCommands.releaseOrders(node.getId())));
+          callback.andThen(_ -> pendingCommands.releaseCommands(node.getId())));
     } else {
       pendingCommands.sendOrHold(
           node.getId(), () -> sendRequest(node, TrafficClass.ORDER, message, timeout, callback));

@@ -32,7 +32,7 @@ final class Publication {
   final long observedJournalIndex;
   final long startNanos;
 
-  /** The nodes to which the order is queued or in flight. */
+  /** The nodes to which the command is queued or in flight. */
   final LongSet pendingNodeIds = new LongOpenHashSet();
 
   Phase phase = Phase.COLLECTING;

@@ -46,7 +46,7 @@ final class PublishSender {
     this.replyHandler = replyHandler;
   }
 
-  /** Queues the publication's order for a node, unless it is already queued or in flight. */
+  /** Queues the publication's command for a node, unless it is already queued or in flight. */
   void sendPublishRequest(long nodeId, Publication publication) {
     if (!publication.pendingNodeIds.add(nodeId)) {
       return;

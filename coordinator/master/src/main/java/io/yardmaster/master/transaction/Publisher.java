@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * Publishes committed transactions and journals their visibility (S6).
  *
  * <p>Many versions of a partition are in flight at once, and none waits for the slowest replica. A
- * replica that has not confirmed gets the order again with backoff, because its write may only be
+ * replica that has not confirmed gets the command again with backoff, because its write may only be
  * late; after {@link #REPAIR_DELAY} it is left to repair.
  */
 public final class Publisher {

@@ -15,7 +15,7 @@ import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Storage nodes that confirm every order at once, for a single partition. For one thread. */
+/** Storage nodes that confirm every command at once, for a single partition. For one thread. */
 final class StubNodes implements StorageClient {
   private final ListMultimap<String, Long> replicaIdsByAddress = ArrayListMultimap.create();
 

@@ -3,7 +3,6 @@ package io.yardmaster.resultcache.delta;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.TableOwnership;
-import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.Feature;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,13 +64,9 @@ record DeltaContext(ClusterContext cluster, EventLoop loop, Executor workers, Bu
 
   /** Returns the other live coordinators, or none while some may not know the calls (S14). */
   List<String> listPeers() {
-    if (!getImage().supports(Feature.DELTA_EXCHANGE)) {
-      return List.of();
-    }
-    return cluster.health().getLiveCoordinators().stream()
-        .map(CoordinatorStatus::getRpcAddress)
-        .filter(Predicate.not(getOwnAddress()::equals))
-        .toList();
+    return getImage().supports(Feature.DELTA_EXCHANGE)
+        ? cluster.listLivePeerAddresses()
+        : List.of();
   }
 
   /**

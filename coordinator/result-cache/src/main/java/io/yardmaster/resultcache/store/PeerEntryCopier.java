@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
@@ -83,9 +82,8 @@ final class PeerEntryCopier implements EntryCopier {
   }
 
   private List<String> listPeerAddresses() {
-    return cluster.health().getLiveCoordinators().stream()
-        .map(CoordinatorStatus::getRpcAddress)
-        .filter(address -> !address.equals(ownAddress) && cluster.peerHealth().checkHealth(address))
+    return cluster.listLivePeerAddresses().stream()
+        .filter(cluster.peerHealth()::checkHealth)
         .toList();
   }
 

@@ -118,7 +118,7 @@ public final class ViewState {
 
   /** Returns whether this and {@code other}, a state of the same view, can stem from equal rows. */
   public boolean isConsistentWith(ViewState other) {
-    return StateComparison.areConsistent(this, (ViewState) other);
+    return StateComparison.areConsistent(this, other);
   }
 
   List<SortedRun> getRuns() {

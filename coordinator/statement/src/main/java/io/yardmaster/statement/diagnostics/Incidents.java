@@ -2,7 +2,6 @@ package io.yardmaster.statement.diagnostics;
 
 import com.google.common.base.Ascii;
 import io.yardmaster.cluster.ClusterContext;
-import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.metadata.Feature;
@@ -72,14 +71,12 @@ public final class Incidents {
   public CompletableFuture<ListIncidentsReply> listIncidents(ListIncidentsRequest request) {
     List<CompletableFuture<ListIncidentsReply>> replies =
         new ArrayList<>(List.of(listLocalIncidents(request)));
-    String ownAddress = cluster.settings().get(CoordinatorSettings.RPC_ADDRESS);
-    for (CoordinatorStatus peer : cluster.health().getLiveCoordinators()) {
-      if (!peer.getRpcAddress().equals(ownAddress)
-          && cluster.metadata().getImage().supports(Feature.DIAGNOSTICS)) {
+    for (String address : cluster.listLivePeerAddresses()) {
+      if (cluster.metadata().getImage().supports(Feature.DIAGNOSTICS)) {
         replies.add(
             cluster
                 .peerClient()
-                .call(peer.getRpcAddress(), LIST, request, PEER_TIMEOUT)
+                .call(address, LIST, request, PEER_TIMEOUT)
                 .exceptionally(_ -> ListIncidentsReply.getDefaultInstance()));
       }
     }

@@ -137,20 +137,20 @@ public final class NodeHost extends Host {
 
   /** C1 to C4. */
   private CompletableFuture<Status> cloneReplica(Request request) {
-    CloneReplicaRequest order = request.getCloneReplica();
+    CloneReplicaRequest command = request.getCloneReplica();
     ReplicaModel destination =
-        requireNonNull(model.findReplica(order.getTabletId(), order.getReplicaId()));
-    if (destination.getContiguousVersion() >= order.getVersion()) {
+        requireNonNull(model.findReplica(command.getTabletId(), command.getReplicaId()));
+    if (destination.getContiguousVersion() >= command.getVersion()) {
       return CompletableFuture.completedFuture(Status.OK);
     }
     CompletableFuture<Status> result = new CompletableFuture<>();
-    Duration timeout = Duration.ofMillis(order.getTimeoutMillis());
+    Duration timeout = Duration.ofMillis(command.getTimeoutMillis());
     getProcess().scheduleTask(timeout, () -> result.complete(Status.TIMEOUT));
-    NodeHost source = peers.getNode(order.getSourceAddress());
+    NodeHost source = peers.getNode(command.getSourceAddress());
     callHost(
             source,
             timeout,
-            () -> CompletableFuture.completedFuture(source.fetchRowsets(order, destination)))
+            () -> CompletableFuture.completedFuture(source.fetchRowsets(command, destination)))
         .exceptionally(_ -> new Transfer(Status.SOURCE_UNAVAILABLE, List.of()))
         .thenAccept(
             transfer ->
@@ -169,14 +169,14 @@ public final class NodeHost extends Host {
 
   private record Transfer(Status status, List<Rowset> rowsets) {}
 
-  private Transfer fetchRowsets(CloneReplicaRequest order, ReplicaModel destination) {
-    ReplicaModel source = model.findReplica(order.getTabletId(), order.getSourceReplicaId());
+  private Transfer fetchRowsets(CloneReplicaRequest command, ReplicaModel destination) {
+    ReplicaModel source = model.findReplica(command.getTabletId(), command.getSourceReplicaId());
     if (!model.getInfo().getRegistered() || source == null || source.isCorrupt()) {
       return new Transfer(Status.SOURCE_UNAVAILABLE, List.of());
     }
-    return source.getContiguousVersion() < order.getVersion()
+    return source.getContiguousVersion() < command.getVersion()
         ? new Transfer(Status.VERSION_NOT_FOUND, List.of())
-        : new Transfer(Status.OK, source.selectCloneRowsets(destination, order.getVersion()));
+        : new Transfer(Status.OK, source.selectCloneRowsets(destination, command.getVersion()));
   }
 
   /** Checks the epoch and the replica again. A replica that was dropped meanwhile gets nothing. */

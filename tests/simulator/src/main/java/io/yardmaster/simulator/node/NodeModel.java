@@ -222,8 +222,8 @@ public final class NodeModel {
   }
 
   /** C4. */
-  private Status checkClone(CloneReplicaRequest order) {
-    Status status = checkReplica(findReplica(order.getTabletId(), order.getReplicaId()));
+  private Status checkClone(CloneReplicaRequest command) {
+    Status status = checkReplica(findReplica(command.getTabletId(), command.getReplicaId()));
     return status == Status.OK && info.getDiskAvailableBytes() == 0 ? Status.DISK_FULL : status;
   }
 

@@ -4,7 +4,7 @@ import io.yardmaster.simulator.runtime.Scheduler;
 import io.yardmaster.storagenode.conformance.OrderContract;
 import io.yardmaster.storagenode.harness.ProtocolClient;
 
-/** The model passes the reference node's conformance tests for heartbeats and orders. */
+/** The model passes the reference node's conformance tests for heartbeats and commands. */
 class NodeModelTest extends OrderContract {
   @Override
   protected ProtocolClient getRegisteredClient() {
