@@ -65,7 +65,30 @@ The first build had two backlogs. At 120,000 loads a minute on `customer` it ran
 | `slow-compaction` on `local`, 130 s | 673, 1,744; 39 | 116, 1,559; 61 | 35, 205; **109, rising** |
 | `customer`, 20,000 a minute, 35 s | 208, 440 in an earlier run | | 26, 121; 139 |
 
-The last run reported three violations, whose kind was not captured.
+The last run reported three violations, whose kind was not captured. The run below had none.
+
+With the third backlog (6ef08e3), on `customer` after only 30 s of warm-up, 35 s each:
+
+| Loads a minute | Load p50, p99 | Query p99 | Mean delay | Share merged; highest count |
+|---|---|---|---|---|
+| 20,000 | 116, 419 | 91 | 6 | 0.97; 129 |
+| 120,000 | 253, 778 | 107 | 117, all for transactions | **0.75; 102, rising** |
+
+The first row used 20 cores where the earlier run used 12.5, probably for cold code. The second does not show a sustained rate: the
+cluster's delay had not begun. At 23% above the capacity the allowance alone lasts 23 s, after the time to measure that capacity.
+On 15 nodes with one upsert table the delay did begin. Load p99 then stayed between 0.95 and 1.23 s for a minute, with level counts.
+
+The production code against the tests' model of 300 nodes, with shared counters, has a p99 of 170 ms at 20,000 a minute, 578 at 60,000 and 1,141
+with slow compaction, and merges at least 97%.
+
+## Drawn shapes
+
+In the model, seeds 1 to 8 use 4 to 19% of the capacity with tablet counters, and the limiter delays none of them. Their latency is
+that of the load path.
+
+There is no valid comparison on real nodes yet. With 12 nodes on an 8-core VM that had up to 50 runnable threads, after 21 s of warm-up,
+the release had a load p99 of 169 to 1,117 ms and e8f391c **577 to 2,570, worse in all seven finished pairs**. The five runs whose phases we read had
+no delay, and every phase was slow, the read barrier too. The cause is not known; see also [load-latency.md](load-latency.md).
 
 ## Cost
 
