@@ -7,7 +7,6 @@ import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Report;
 import io.yardmaster.benchmark.report.Restart;
 import io.yardmaster.cli.cluster.ClusterException;
-import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
@@ -34,7 +33,6 @@ final class ScenarioScript {
   private static final int CHECKPOINT_WRITER_COUNT = 200;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
-  private static final String DISK_CACHE_DIRECTORY = "result-cache";
 
   private final Scenario scenario;
   private final WorkloadOptions options;
@@ -169,9 +167,6 @@ final class ScenarioScript {
     faultsInjected = true;
     LocalCluster cluster = getLocal().cluster();
     MemberProcess.killAll(cluster.getCoordinators().stream().map(cluster::getProcess).toList());
-    for (Member coordinator : cluster.getCoordinators()) {
-      Directories.deleteTree(coordinator.dataDirectory().resolve(DISK_CACHE_DIRECTORY));
-    }
     cluster.getCoordinators().forEach(cluster::startMember);
     long startNanos = DriverClock.readNanos();
     cluster.waitForMaster();
