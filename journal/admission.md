@@ -71,6 +71,25 @@ The steady load p50 was 31 and 28 ms before, and 38 and 20 after. Neither versio
 these neighbors. On this small profile their scans can count as small, and 64 of those saturate 8 cores. A quiet, larger machine
 must repeat this.
 
+### With the result cache
+
+The same benchmark ran once more with `--nodes 3`, a warm-up of 12 s and flight recording, on a shared 8-core VM whose load average
+was 42 at the start. The loads and queries had no refusal, failure or wrong answer.
+
+| p50 and p99, ms | Loads | Panels | Point queries | Cores: coordinator, nodes | Neighbor |
+|---|---|---|---|---|---|
+| `steady` | 71, 205 | 16, 128 | 10, 63 | 0.9, 0.4 | |
+| `analysts` | 154, 418 | 48, 202 | 51, 196 | 2.7, 0.2 | 1,581 queries a second |
+| `slow-readers` | 244, 888 | 3,196, 6,636 | 2,968, 6,633 | 1.4, 0.2 | 309,000 rows a second |
+
+**Slow readers still miss G19, and the cause is not isolated.** The recording was empty, so there is no profile, and no fix was tried.
+Point queries take no permit, yet waited as long as panels, while the nodes were nearly idle. Two untested explanations remain:
+
+- A small query returns its permit at its first rows, so all 600 readers encode rows at once until their sockets are full.
+- Panels wait behind the readers in `small_queries`, and point queries wait behind panels for the driver's connections.
+
+The cache's hit rate beside the analysts was 1.0, so that run does not show the effect of heavy scans.
+
 ## Wrong guesses
 
 - Every permit was first held for 250 ms of waiting for the client. In the first run above, 600 slow readers of a small table then
