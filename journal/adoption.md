@@ -135,3 +135,26 @@ other voters first freezes the journal, and the master's own copy has everything
   A tolerance of 4%, and moving an even sample of
   partitions instead of idle ones first, did: 480-545 replicas on 7 nodes. In that run, write and storage rounds undid
   part of each other's work about five times before both stopped.
+
+## A cut-over of 300 nodes
+
+One run with 300 nodes, 3 coordinators, 180,000 tablets in 9,000 partitions, 990,000 rows and a million labels, all on
+one 32-core VM that other work shared. In the first adoption one node was down, one lagged on all its replicas, and the
+old coordinator kept sending orders. The second adopted Yardmaster's own export, which took 17 s to write. All rows were
+equal before and after each.
+
+| Step | Seconds |
+|---|---|
+| `adopt fence` | 6.9 |
+| `adopt run` | 36.0 |
+| Of that, importing the labels, which `adopt preload` avoids | 17 |
+| **From the start of the fence to the first visible load** | **46.0** |
+| The same in the second adoption | 33.8 |
+
+That run predates the current label import and export, which are [2.4 and 6 times as fast](#exporting-and-importing-labels).
+
+```sh
+bin/yardmaster --help   # builds the launcher's jars
+YARDMASTER_SKIP_BUILD=1 bin/mvn -pl :adoption -am test -Dtest=CutOverBenchmark -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dnodes=300 -Dtablets=180000 -Dlabels=1000000 -Dyardmaster.lib="$PWD/distribution/target/lib"
+```

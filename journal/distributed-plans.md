@@ -49,3 +49,28 @@ found two needless failures:
 - A fragment was failed as soon as the master called its node dead. When the master was wrong, long shuffles failed on healthy
   nodes. The first two guesses, about idle streams and finished producers, were real but not the cause. The coordinator now
   confirms the master's word with a call of its own.
+
+## TPC-H in release 0.1.0
+
+All 22 queries return DuckDB's rows at scale 0.01 in CI, and at scale 1 with:
+
+```sh
+bin/mvn verify -Plong -pl :acceptance -am -Dtest='TpchTest#answersAllQueriesAtScaleOne' -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+Milliseconds, as the range of three runs after one warm-up, without the result cache. One coordinator, four nodes and DuckDB
+ran on a 32-core VM that was also running other tests. DuckDB uses all cores, and a node one for each fragment.
+
+| Query | Yardmaster | DuckDB | Query | Yardmaster | DuckDB |
+|---|---|---|---|---|---|
+| Q1 | 274-384 | 61-70 | Q12 | 224-332 | 51-67 |
+| Q2 | 116-166 | 30-54 | Q13 | 178-234 | 94-113 |
+| Q3 | 212-299 | 56-86 | Q14 | 145-207 | 28-62 |
+| Q4 | 298-345 | 89-100 | Q15 | 182-259 | 40-58 |
+| Q5 | 355-540 | 37-60 | Q16 | 212-281 | 192-475 |
+| Q6 | 69-76 | 9-18 | Q17 | 603-662 | 35-63 |
+| Q7 | 249-321 | 115-142 | Q18 | 270-285 | 100-138 |
+| Q8 | 282-429 | 54-78 | Q19 | 378-599 | 67-128 |
+| Q9 | 562-592 | 263-339 | Q20 | 233-363 | 39-68 |
+| Q10 | 337-666 | 104-303 | Q21 | 671-751 | 182-218 |
+| Q11 | 118-130 | 35-73 | Q22 | 83-154 | 42-64 |

@@ -20,7 +20,7 @@ A name in code font is a part. Reference pages are sampled: not every sentence h
 
 | Page | Checked | Not checked |
 |---|---|---|
-| The brief, README, promises | The five promises, as in the next table (`three-voters`, `five-voters`). `Publish Timeout`, lost replica majorities and overload (`refusals`). No voter majority (`monitoring`). The `curl` line (`commands`). | `demo`, which chooses its own ports; `bin/test` |
+| README, promises | The five promises, as in the next table (`three-voters`, `five-voters`). `Publish Timeout`, lost replica majorities and overload (`refusals`). No voter majority (`monitoring`). The `curl` line (`commands`). | `demo`, which chooses its own ports; `bin/test` |
 | architecture | The load and query paths, by their effects: a bad row fails only its load, shared transactions keep their labels, observers serve, replicas are repaired (`three-voters`, `five-voters`). | Module rules, threads, the number of round trips, and that nothing waits for a report |
 | benchmark, fault-testing | One run of 15 s with kills and pauses: exit status, report fields, verified answers and refused stale orders (`commands`). | Other scenarios, the traffic's shape, the soak, and whether the benchmark's checker is sound |
 | cli | `cluster start`, `status` and `stop` with killed, emptied and paused members; one-line errors (`commands`). Other parts use every other command but `demo`. | Default ports; heaps of large clusters |

@@ -86,3 +86,18 @@ Found by reading its source:
 
 Found by a test on a loaded machine: adding a voter fails as soon as that voter is silent for one election timeout. The
 leader now repeats the addition while the voter still answers.
+
+## Speed of the journal in release 0.1.0
+
+Three processes on one 8-core VM that other work shared, ext4, 500-byte entries; the range of six 3-second runs. In
+ten failovers each, at a load average above 30, writes stopped for 0.27-0.62 s (median 0.41) after a kill, and 0.84-0.98 s (0.90) after a pause.
+
+| | Rate | p50 | p99 |
+|---|---|---|---|
+| Append, one in flight | 400-930/s | 1.0-2.2 ms | 2.0-6.6 ms |
+| Append, 64 in flight | 13,800-31,900/s | 1.7-4.1 ms | 6.9-15 ms |
+| Read barrier on a follower | 870-1,820/s | 0.5-0.9 ms | 0.9-5.3 ms |
+
+```sh
+bin/mvn -pl :consensus -am test -Dtest=JournalBenchmark -Dsurefire.failIfNoSpecifiedTests=false
+```

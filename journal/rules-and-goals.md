@@ -4,9 +4,9 @@ Comments and journal entries cite these by number.
 
 | Rule | |
 |---|---|
-| S1 | The epoch is the Raft term plus an offset. A master orders nothing before a record of its term has committed. |
-| S2 | Orders follow from committed records only, and stay correct however late they arrive. |
-| S3 | A node's process is obeyed and counted only after its registration is journaled. A restart voids its earlier evidence. |
+| S1 | The epoch is the Raft term plus an offset. A master sends no command before a record of its term has committed. |
+| S2 | Commands to nodes follow from committed records only, and stay correct however late they arrive. |
+| S3 | A node's process is used and counted only after its registration is journaled. A restart voids its earlier acknowledgments. |
 | S4 | Replay decides a commit: free labels, an open id block, existing partitions, staged majorities. The first outcome is final. |
 | S5 | Rowsets are discarded only once the journal shows that they can never commit. An unknown outcome is reported as unknown. |
 | S6 | One record makes a transaction visible, after its predecessors, once a majority of each tablet holds it. |
@@ -31,4 +31,12 @@ Comments and journal entries cite these by number.
 | G8 | 3,000 queries a second; 35,000 look-ups without the result cache, and 60,000 with it |
 | G9 | 500 MB of heap per million tablets, whatever the number of labels |
 | G10 | Twice the sustained rate for a minute is survived, and p99 recovers within 10 s |
-| G11 | Both p99s under 1 s on 1,000 nodes with a million tablets |
+| G11 | 1,000 nodes hold 20,000 loads a minute and 3,000 queries a second on large data for 30 minutes, through a killed and a paused master: load and panel p99 under 500 ms, and under 2 s in the minute after a fault. For release 0.1.0: both p99s under 1 s, on small data. |
+| G12 | On the busiest table at the end of a day, a panel p99 of 50 ms (100 with updates) on 4 cores |
+| G13 | At the customer's rates on large data, a p99 of 100 ms for loads, panels and point queries, and 2 s for ad hoc queries |
+| G14 | On large data, 20,000 loads a minute, or 20,000 panels a second; three coordinators serve 2.5 times the panels of one |
+| G15 | Panel p99 stays under 1 s when a coordinator dies. After all restart, loads resume within 2 s of the election, and panels meet G13 within 60 s. |
+| G16 | Half the load p50 and p99 of release 0.1.0; 120,000 loads a minute sustained |
+| G17 | On eight randomly drawn workloads, a third of that release's load p99, and none clearly slower |
+| G18 | 200 two-phase writers checkpoint into one partition every 2 s: no refusal, and a p99 under 300 ms for each phase |
+| G19 | Beside analysts, slow readers, bulk loads or large DDL, load and panel p99 at most double, or stay under 150 ms |
