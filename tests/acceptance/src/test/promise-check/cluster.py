@@ -235,6 +235,16 @@ def export_for_rollback(master):
     return manifest_file, last_line
 
 
+def recover_journal(manifest_file, *options):
+    """Follows recovery.md, once all voters have stopped."""
+    for name in VOTERS:
+        wipe_disk(name)
+    bootstrap_voters()
+    for step in ["fence"], ["check", "--recover", *options], ["run", "--recover", *options]:
+        run_command("adopt", *step, "--manifest", manifest_file)
+    wait_for_nodes()
+
+
 def append_settings(name, /, **settings):
     with open(get_config_file(name), "a") as file:
         file.writelines(f"{key}={value}\n" for key, value in settings.items())

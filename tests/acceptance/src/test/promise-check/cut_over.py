@@ -92,7 +92,7 @@ def check_findings():
         ("ERROR UNKNOWN_TABLET", "partition", lambda line: line["tablets"].pop()),
         ("RISK EMPTY_PASSWORD", "user", lambda line: line.pop("password_hash")),
         ("unknown_field", "node", lambda line: line.update(unknown_field=1)),
-        ("format_version", "header", lambda line: line.update(format_version=2)),
+        ("format_version", "header", lambda line: line.update(format_version=3)),
     ]
     manifests = [("ERROR UNEXPLAINED_VERSION", rehearsal_lines)]
     for expected, line_type, edit_line in edits:
@@ -247,7 +247,10 @@ check_within(
 return_divergent_node()
 check_special_loads(traffic.count_rows(), {UNPUBLISHED, TO_COMMIT})
 
-# Going back.
+# Going back, with partitions that Yardmaster has created.
+clients.stop_threads()
+run_sql("INSERT OVERWRITE TABLE traffic.parcels SELECT * FROM traffic.parcels")
+clients.start_threads()
 check_equal("pre-commit", traffic.load_rows(ROLLED_BACK, two_phase_commit="true"), "Success")
 master = cluster.find_master()
 cluster.wait_until(

@@ -29,6 +29,11 @@ def select_lines(lines, line_type):
     return [line for line in lines if line["type"] == line_type]
 
 
+def read_manifest(file):
+    """Omits the `end` line."""
+    return [json.loads(line) for line in file.read_text().splitlines()[:-1]]
+
+
 def write_manifest(file, lines):
     ordered_lines = sorted(lines, key=lambda line: line["type"] == "label") + [dict(type="end")]
     file.write_text("".join(json.dumps(line) + "\n" for line in ordered_lines))
@@ -284,6 +289,7 @@ class LegacyCoordinator:
             return copy.deepcopy(self.lines)
 
     def import_manifest(self, file, epoch):
-        self.lines = [json.loads(line) for line in file.read_text().splitlines()[:-1]]
+        self.lines = [line for line in read_manifest(file) if not line.get("drop_time_millis")]
+        assert self.lines[0]["format_version"] == 1, self.lines[0]
         self.register_nodes(epoch)
         assert self.publish_committed_transactions(), "A committed transaction has no majority"

@@ -9,8 +9,6 @@ import cluster
 from cluster import run_command
 from traffic import ROW_COUNT, count_rows, create_table, load_rows
 
-# The nodes can still hold tables that the previous step has just dropped.
-RECOVERY_OPTIONS = ["--recover", "--accept", "UNKNOWN_PARTITION"]
 MANIFEST = cluster.WORK_DIRECTORY / "manifest.jsonl"
 load_ids, statuses, stop = itertools.count(1), {}, threading.Event()
 
@@ -33,12 +31,8 @@ cluster.kill_members(cluster.VOTERS)
 stop.set()
 for thread in threads:
     thread.join()
-for name in cluster.VOTERS:
-    cluster.wipe_disk(name)
-cluster.bootstrap_voters()
-for step in ["fence"], ["check", *RECOVERY_OPTIONS], ["run", *RECOVERY_OPTIONS]:
-    run_command("adopt", *step, "--manifest", MANIFEST)
-cluster.wait_for_nodes()
+# The nodes can still hold tables that the previous step has just dropped.
+cluster.recover_journal(MANIFEST, "--accept", "UNKNOWN_PARTITION")
 row_counts = count_rows()
 acknowledged = {load_id for load_id, status in statuses.items() if status == "Success"}
 lost, partial = (

@@ -16,6 +16,7 @@ from assertions import (
     check_equal,
     check_match,
     check_sql,
+    check_within,
     execute_sql,
     exit_with_counts,
     get_error_number,
@@ -102,12 +103,14 @@ def check_result_cache():
         execute_sql(root, "SELECT max(v) FROM parcels")
         return cluster.fetch_metric(cluster.VOTERS[0], metric) - miss_count
 
-    counts = [count_scanned_partitions(), count_scanned_partitions()]
+    counts = [count_scanned_partitions()]
+    check_within("the plan gets entries", lambda: count_scanned_partitions() == 0, 5)
+    counts.append(count_scanned_partitions())
     check_sql(root, "INSERT INTO parcels VALUES (0, 0, 99)")
     check_equal(
-        "partitions scanned (first, again, after a load)",
+        "partitions scanned (first, cached, after a load)",
         counts + [count_scanned_partitions()],
-        [3, 0, 1],
+        [3, 0, 0],
     )
     check_sql(root, "SELECT max(v) FROM parcels", [(99,)])
 

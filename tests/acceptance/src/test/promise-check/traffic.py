@@ -47,12 +47,23 @@ class Traffic:
         self.load_rows, self.count_rows = load_rows, count_rows
         self.load_ids, self.visible_ids, self.answer_count = itertools.count(1), set(), 0
         self.stop, self.violations = threading.Event(), []
+        self.start_threads()
+
+    def start_threads(self):
+        """Does not retry the loads that `stop_threads` left unsettled."""
+        self.stop.clear()
         self.threads = [
             threading.Thread(target=target, daemon=True)
             for target in [self.send_loads] * 3 + [self.send_queries]
         ]
         for thread in self.threads:
             thread.start()
+
+    def stop_threads(self):
+        check_equal("client threads run", all(thread.is_alive() for thread in self.threads), True)
+        self.stop.set()
+        for thread in self.threads:
+            thread.join()
 
     def send_loads(self):
         load_id = next(self.load_ids)
@@ -84,9 +95,6 @@ class Traffic:
 
     def stop_and_check(self):
         self.wait_for_progress()
-        check_equal("client threads run", all(thread.is_alive() for thread in self.threads), True)
-        self.stop.set()
-        for thread in self.threads:
-            thread.join()
+        self.stop_threads()
         print(f"traffic: loads={len(self.visible_ids)} answers={self.answer_count}")
         check_equal("(load_id, row_count) of lost, partial or repeated loads", self.violations, [])
