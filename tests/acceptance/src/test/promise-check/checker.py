@@ -3,6 +3,7 @@
 import bisect
 import collections
 import math
+import re
 
 REFUSED_STATUSES = ("Fail", "FINISHED", "RUNNING", "PRECOMMITTED", "NotSent")
 INVISIBLE_STATES = ("COMMITTED", "PRECOMMITTED", "ABORTED", "PREPARE", "UNKNOWN")
@@ -19,6 +20,12 @@ def is_acknowledged(attempt):
     return attempt["status"] == "Success" and attempt["mode"] != "two_phase"
 
 
+def parse_label_holder(attempt):
+    """Returns the table and the state that a `LABEL_EXISTS` failure names, or two Nones."""
+    match = re.search(r"was used for table '(\w+)'.* state=(\w+)", attempt["message"] or "")
+    return match.groups() if match else (None, None)
+
+
 class Label:
     """What the replies prove about one label."""
 
@@ -32,7 +39,9 @@ class Label:
         proofs = [
             attempt
             for attempt in attempts
-            if is_acknowledged(attempt) or attempt["status"] == "FINISHED"
+            if is_acknowledged(attempt)
+            or attempt["status"] == "FINISHED"
+            or parse_label_holder(attempt)[1] == "VISIBLE"
         ]
         proofs += [
             commit
@@ -49,6 +58,15 @@ class Label:
 
     def count_attempts(self, *statuses):
         return sum(attempt["status"] in statuses for attempt in self.attempts)
+
+    def may_be_held_by_other_table(self, attempt):
+        table, _ = parse_label_holder(attempt)
+        return table != attempt["table"] and any(
+            other["table"] == table
+            and other["start"] < attempt["end"]
+            and other["status"] not in REFUSED_STATUSES
+            for other in self.attempts
+        )
 
     def check_replies(self):
         if sum(map(is_acknowledged, self.attempts)) + self.count_attempts("Publish Timeout") > 1:
@@ -72,7 +90,9 @@ class Label:
                 yield "PRECOMMIT_LOST", attempt
             if attempt["status"] == "Success" and attempt["loaded"] not in (None, attempt["count"]):
                 yield "ROW_COUNT", attempt
-            if attempt["retryable"] is False and not attempt["invalid"]:
+            if attempt["retryable"] is False and not (
+                attempt["invalid"] or self.may_be_held_by_other_table(attempt)
+            ):
                 yield "VALID_LOAD_NOT_RETRYABLE", attempt
 
 
@@ -89,6 +109,9 @@ def check_present_loads(read, attempts, labels):
         seen_labels.add(label)
         if content != [attempt["table"], attempt["count"], attempt["total"]]:
             yield "PARTIAL_OR_DUPLICATED", attempt, content
+        for retry in label.attempts:
+            if retry["status"] == "FINISHED" and retry["table"] != attempt["table"]:
+                yield "FINISHED_IN_OTHER_TABLE", retry
         if attempt["invalid"] or attempt["status"] in REFUSED_STATUSES:
             yield "REFUSED_ATTEMPT_VISIBLE", attempt
         if attempt["mode"] == "two_phase":

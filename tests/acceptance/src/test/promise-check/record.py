@@ -129,7 +129,7 @@ def send_attempt(label, window, mode, large=False):
         except Exception as error:
             reply = {
                 "Status": "Fail"
-                if error.args[0] in (1040, 1041, 1213, 1366)
+                if error.args[0] in (1040, 1041, 1213, 1366) or "was used for table" in str(error)
                 else "FINISHED"
                 if "[VISIBLE]" in str(error)
                 else "RUNNING"

@@ -72,6 +72,10 @@ def abort_visible_load(history):
     )
 
 
+def add_retry(history, **fields):
+    history.append({**list_visible_loads(history)[0], "attempt": -1, **fields})
+
+
 def reorder_backfills(history):
     previous_indexes = {}
     for index, event in enumerate(history):
@@ -93,6 +97,8 @@ MUTATIONS = {
     "LABEL_TWICE": lambda history: list_visible_loads(history)[0].update(
         label=list_visible_loads(history)[1]["label"]
     ),
+    "FINISHED_IN_OTHER_TABLE": lambda history: add_retry(history, status="FINISHED", table="other"),
+    "VALID_LOAD_NOT_RETRYABLE": lambda history: add_retry(history, status="Fail", retryable=False),
     "UNCOMMITTED_VISIBLE": lambda history: update_finishes(history, operation="abort"),
     "PRECOMMIT_LOST": lambda history: update_finishes(history, reply={"status": "Fail"}),
     "ABORTED_VISIBLE": abort_visible_load,

@@ -20,6 +20,8 @@ record ProbeTable(String name) {
   /** The first id in the partition {@code high}. */
   static final long HIGH_ID = 1_000_000;
 
+  static final int PADDING_ROW_COUNT = 10_000;
+
   static ProbeTable create(CoordinatorClient client, String name) {
     return create(client, name, /* bucketCount= */ 2);
   }
@@ -58,7 +60,7 @@ record ProbeTable(String name) {
     return preCommitLoad(
         client,
         label,
-        LongStream.concat(LongStream.range(-10_000, 0), LongStream.of(ids)).toArray());
+        LongStream.concat(LongStream.range(-PADDING_ROW_COUNT, 0), LongStream.of(ids)).toArray());
   }
 
   /** Commits a two-phase load, and returns the message of the reply. */

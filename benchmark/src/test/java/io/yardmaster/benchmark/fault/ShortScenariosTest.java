@@ -169,6 +169,8 @@ class ShortScenariosTest {
         IntStream.range(0, 3)
             .mapToObj(id -> table.preCommitLoad(receiver.client(), "load-" + id, id))
             .toList();
+    ProbeTable stagedTable = ProbeTable.create(receiver.client(), "staged");
+    long stagedId = stagedTable.preCommitLargeLoad(receiver.client(), "staged");
 
     loaded.faults.killMember(receiver);
     loaded.cluster.start();
@@ -181,6 +183,9 @@ class ShortScenariosTest {
           .contains("commit successfully");
     }
     assertThat(table.selectIds(receiver.client())).containsExactly(0L, 1L, 2L);
+    assertThat(stagedTable.selectIds(receiver.client())).isEmpty();
+    assertThat(commitLoad(receiver.client(), stagedId)).contains("commit successfully");
+    assertThat(stagedTable.selectIds(receiver.client())).hasSize(ProbeTable.PADDING_ROW_COUNT);
   }
 
   @ParameterizedTest
@@ -207,18 +212,23 @@ class ShortScenariosTest {
         .isTrue();
   }
 
-  @Test
-  void finishesPreCommittedLoadWhoseTableIsDropped() {
+  @ParameterizedTest
+  @CsvSource({"journaled, false", "staged, true"})
+  void finishesPreCommittedLoadWhoseTableIsDropped(String label, boolean isLarge) {
     CoordinatorClient client = loaded.getClients().getFirst();
-    long transactionId = ProbeTable.create(client, "t").preCommitLoad(client, "prepared", 1);
+    ProbeTable table = ProbeTable.create(client, "t");
+    long transactionId =
+        isLarge
+            ? table.preCommitLargeLoad(client, label, 1)
+            : table.preCommitLoad(client, label, 1);
     assertThatThrownBy(() -> client.executeSql("DROP TABLE probe.t"))
-        .hasStackTraceContaining("label=prepared is pre-committed");
+        .hasStackTraceContaining("label=" + label + " is pre-committed");
     client.executeSql("DROP TABLE probe.t FORCE");
     ProbeTable successor = ProbeTable.create(client, "t");
 
     commitLoad(client, transactionId);
 
-    waitForLoadState(client, "prepared", Set.of("VISIBLE", "ABORTED"));
+    waitForLoadState(client, label, Set.of("VISIBLE", "ABORTED"));
     assertThat(ProbeTable.isVisible(successor.sendLoad(client, "later", 2))).isTrue();
     assertThat(successor.selectIds(client)).containsExactly(2L);
   }

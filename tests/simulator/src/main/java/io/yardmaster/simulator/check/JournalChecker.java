@@ -1,5 +1,7 @@
 package io.yardmaster.simulator.check;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
@@ -10,6 +12,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
@@ -43,6 +46,7 @@ final class JournalChecker {
   /** The latest outcome of each transaction, which never says VISIBLE. */
   private final Map<Long, TransactionStatus> decisions = new HashMap<>();
 
+  private final SetMultimap<Long, PartitionVersion> versionsByTxnId = HashMultimap.create();
   private final Map<String, Long> txnIdsByLabel = new HashMap<>();
   private final Map<Long, String> mastersByEpoch = new HashMap<>();
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
@@ -61,6 +65,11 @@ final class JournalChecker {
 
   TransactionStatus getDecision(long txnId) {
     return decisions.getOrDefault(txnId, TransactionStatus.getDefaultInstance());
+  }
+
+  /** Returns them by storage partition id, also for partitions that were purged since. */
+  Set<PartitionVersion> getCommittedVersions(long txnId) {
+    return versionsByTxnId.get(txnId);
   }
 
   @Nullable String findMaster(long epoch) {
@@ -189,10 +198,24 @@ final class JournalChecker {
         previousState,
         state);
     decisions.put(status.getTxnId(), status);
+    if (state == TransactionState.COMMITTED) {
+      recordVersions(status);
+    }
     if (state == TransactionState.ABORTED) {
       scheduler.incrementCounter("transaction aborted: " + status.getAbortCause());
     } else if (record.hasCommit()) {
       checkCommit(before, record.getCommit());
+    }
+  }
+
+  private void recordVersions(TransactionStatus status) {
+    for (WrittenTablet written : WrittenTablet.listTablets(image, status)) {
+      versionsByTxnId.put(
+          status.getTxnId(),
+          PartitionVersion.newBuilder()
+              .setPartitionId(written.storagePartitionId())
+              .setVersion(written.version())
+              .build());
     }
   }
 

@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
-import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.protocol.ReplicaDefinition;
@@ -23,7 +21,6 @@ import io.yardmaster.simulator.journal.JournalModel;
 import io.yardmaster.simulator.runtime.Rule;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -142,22 +139,11 @@ public final class SafetyChecker {
   }
 
   private void checkPublish(TransactionVersions order) {
-    TransactionStatus decision = journal.getDecision(order.getTxnId());
-    List<WrittenTablet> tablets = WrittenTablet.listTablets(journal.getImage(), decision);
-    for (PartitionVersion item : order.getPartitionsList()) {
-      boolean isPurged = journal.getImage().findPartitionByStorageId(item.getPartitionId()) == null;
-      scheduler.checkRule(
-          decision.getState() == TransactionState.COMMITTED
-              && (isPurged
-                  || tablets.stream()
-                      .anyMatch(
-                          written ->
-                              written.storagePartitionId() == item.getPartitionId()
-                                  && written.version() == item.getVersion())),
-          Rule.S2,
-          "The journal has not committed the published %s",
-          order);
-    }
+    scheduler.checkRule(
+        journal.getCommittedVersions(order.getTxnId()).containsAll(order.getPartitionsList()),
+        Rule.S2,
+        "The journal has not committed the published %s",
+        order);
   }
 
   private void checkAbort(long txnId) {
