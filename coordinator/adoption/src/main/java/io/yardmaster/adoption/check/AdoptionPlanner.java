@@ -117,7 +117,24 @@ public final class AdoptionPlanner {
           ObservedPartition.joinReplicas(manifest.getTableOf(listed), partition, replicas));
     }
     TargetState target = TargetState.fromManifest(manifest, partitions);
-    return recover ? new VersionRecovery(target, reachedNodeIds, findings).recoverState() : target;
+    if (!recover) {
+      return target;
+    }
+    partitions.values().forEach(observed -> checkDroppedPartition(manifest.catalog(), observed));
+    return new VersionRecovery(target, reachedNodeIds, findings).recoverState();
+  }
+
+  /** A later load means that the partition was recovered, or was temporary and may be installed. */
+  private void checkDroppedPartition(Catalog catalog, ObservedPartition observed) {
+    boolean isDropped =
+        catalog.recycleBin().containsKey(observed.partition().id())
+            || catalog.findTable(observed.table().id()).isEmpty();
+    if (isDropped && observed.hasLaterVersion()) {
+      findings.add(
+          Kind.RESTORED_PARTITION.createFinding(
+              "%s is dropped or temporary in the manifest, and its later loads would be purged with it",
+              observed));
+    }
   }
 
   private void reportUnknownPartition(long partitionId, List<StoredReplica> replicas) {

@@ -23,6 +23,7 @@ public record Finding(Kind kind, String message) {
     UNKNOWN_TABLET(Severity.ERROR),
     UNKNOWN_PARTITION(Severity.RISK),
     DROPPED_PARTITION(Severity.RISK),
+    RESTORED_PARTITION(Severity.RISK),
     TOO_FEW_REPLICAS(Severity.RISK),
     AMBIGUOUS_TRANSACTION(Severity.RISK),
     UNSAMPLED_NODE(Severity.RISK),

@@ -76,6 +76,16 @@ public record ObservedPartition(
         : new ObservedCounter(this, 0, usableReplicas.size());
   }
 
+  /** Returns whether a replica has a version above the partition's committed ones. */
+  boolean hasLaterVersion() {
+    return listCounters().stream()
+        .anyMatch(
+            counter ->
+                counter
+                    .streamNewRowsets()
+                    .anyMatch(rowset -> rowset.getEndVersion() > counter.committedVersion()));
+  }
+
   Set<Long> getStagedTxnIds() {
     return StoredReplica.collectStagedTxnIds(streamUsableReplicas());
   }
