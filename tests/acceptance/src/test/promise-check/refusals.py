@@ -25,6 +25,7 @@ from cluster import DIRECTORY, INITIAL_NODES, NODES, VOTERS, fetch_metric, get_i
 from node_client import fetch_node_info, protocol, send_order
 
 MAX_CONNECTIONS, WIDE_ROW_COUNT = 80, 200_000
+SMALL_SPILL_INDEX = 2
 EXPORT = "SELECT k, repeat(s, 4) FROM wide"
 ENDLESS_QUERY = "SELECT count(*) FROM wide a, wide b WHERE a.k + b.k < 0"
 executor = concurrent.futures.ThreadPoolExecutor()
@@ -205,14 +206,17 @@ def check_large_sorts():
         connections = [connect_uncached() for _ in range(6)]
         map_concurrently(lambda connection: check_sql(connection, text, expected), connections)
 
-    metric = "yardmaster_query_restarts_total"
-    initial_count = fetch_metric(VOTERS[0], metric)
     check_sorts("wide", [(WIDE_ROW_COUNT, 100)])
-    restart_count = fetch_metric(VOTERS[0], metric) - initial_count
-    print(f"large sorts: {restart_count=}")
-    check_equal("the sorts competed for memory", restart_count > 0, True)
-    # Each of these exceeds the limit of one query.
-    check_sorts("(SELECT repeat(s, 2) s FROM wide) doubled", 1037)
+    spilled_bytes = fetch_metric(VOTERS[0], "yardmaster_query_spilled_bytes_total")
+    print(f"large sorts: {spilled_bytes=}")
+    check_equal("the sorts spilled", spilled_bytes > 0, True)
+    # Each of these exceeds the memory limit of one query.
+    check_sorts("(SELECT repeat(s, 2) s FROM wide) doubled", [(WIDE_ROW_COUNT, 200)])
+    check_sql(
+        connect(SMALL_SPILL_INDEX),
+        "SELECT repeat(s, 20) x, k FROM traffic.wide ORDER BY x, k",
+        1037,
+    )
 
 
 def check_cancellation():
@@ -239,7 +243,6 @@ def check_cancellation():
         ENDLESS_QUERY.replace("SELECT", "SELECT /*+ SET_VAR(max_execution_time = 300) */"),
         3024,
     )
-    check_sql(root, "SELECT repeat(s, 20) x, k FROM wide ORDER BY x, k", 1037)
     check_match(
         "query after wait_timeout", execute_sql(idle_connection, "SELECT 1")[0], "2006|2013"
     )
@@ -324,6 +327,7 @@ def check_expiry():
 cluster.create_cluster(
     max_connections=MAX_CONNECTIONS, load_precommit_timeout="10s", recycle_bin_retention="10s"
 )
+cluster.append_settings(VOTERS[SMALL_SPILL_INDEX], query_max_spill_bytes="1MiB")
 cluster.start_cluster()
 traffic.create_table()
 clients, root = traffic.Traffic(), connect(0, database="traffic")

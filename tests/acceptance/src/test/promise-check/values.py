@@ -71,14 +71,12 @@ def create_time_parser(precision):
         try:
             value = datetime.datetime(*(int(part or 0) for part in match.groups()[:6]))
             fraction = Decimal((match[7] or "0")[:7])
-            if precision is None:
-                return (
-                    value.date()
-                    if value.time() == datetime.time() and not fraction and not match[8]
-                    else REJECTED
-                )
             if match[8] and match[8] != "Z":
                 value -= datetime.datetime.strptime(match[8], "%z").utcoffset()
+            if precision is None:
+                return (
+                    value.date() if value.time() == datetime.time() and not fraction else REJECTED
+                )
             return value + datetime.timedelta(
                 microseconds=int(
                     fraction.quantize(Decimal(1).scaleb(-precision), decimal.ROUND_HALF_UP) * 10**6
