@@ -1,6 +1,6 @@
 # Design decisions
 
-One file per decision, with its options, numbers and wrong guesses. G1 to G11 name the performance goals, and S1 to S14 the
+One file per decision, with its options, numbers and wrong guesses. G1 to G19 name the performance goals, and S1 to S14 the
 safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 ## Foundations
@@ -55,8 +55,8 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Where a load's time goes](load-latency.md)
 - [Loads that depend on stored rows](stored-row-lookups.md)
 - [Repeating the Kafka connector's loads](kafka-connector.md)
-- [The version budget](version-budget.md)
-- [What the limit on concurrent groups gains](concurrency-limit.md)
+- [The version budget](version-budget.md) (replaced)
+- [What the limit on concurrent groups gains](concurrency-limit.md) (replaced)
 - [One version rate limiter](version-rate-limiter.md)
 - [Sixty thousand loads a minute, for ten minutes](sustained-rate.md)
 - [Load shapes that the benchmark lacked](load-shapes.md)
@@ -73,7 +73,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Cache entries: which exist, who builds them and who waits](cache-entries.md)
 - [Replica choice, retries and hedging](replica-choice.md)
 - [Queries that can stop a storage node](fragment-limits.md)
-- [The result cache](result-cache.md)
+- [The first result cache](result-cache.md) (replaced)
 - [Views: what a cache entry holds, and how it follows changes](views.md)
 - [Deltas: the exact change between two versions of a partition](deltas.md)
 - [The SQL front end](sql-front-end.md)
@@ -89,6 +89,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 - [Checking real answers under concurrent loads](history-checker.md)
 - [A benchmark with a day's rows](large-data-benchmark.md)
+- [Checking SQL against other systems](sql-tests.md)
 - [A deterministic simulator](simulator.md)
 - [Faults on real processes](fault-harness.md)
 - [The target profile and power loss, on real machines](target-profile.md)
