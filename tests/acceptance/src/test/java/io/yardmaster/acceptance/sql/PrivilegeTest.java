@@ -71,6 +71,7 @@ class PrivilegeTest {
       ALTER SYSTEM ADD FOLLOWER 'unused'
       ALTER SYSTEM TRANSFER MASTER TO 'unused'
       ALTER SYSTEM SET FEATURE LEVEL 2
+      ALTER SYSTEM FINALIZE CUTOVER
       ADMIN REPAIR TABLE open
       ADMIN DISCARD LOST ROWS OF TRANSACTION 1
       ADMIN CHECK TABLE open
@@ -107,6 +108,7 @@ class PrivilegeTest {
           "SHOW DATABASES",
           "SHOW VARIABLES",
           "SHOW PROCESSLIST",
+          "SHOW STREAM LOAD",
           "SHOW ENGINES");
 
   private final TestDatabase database = TestDatabase.create();
