@@ -77,6 +77,10 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Views: what a cache entry holds, and how it follows changes](views.md)
 - [Deltas: the exact change between two versions of a partition](deltas.md)
 - [The SQL front end](sql-front-end.md)
+- [Queries larger than one coordinator's memory](spilling.md)
+- [Replacing partitions without losing a load](partition-replacement.md)
+- [Failed loads and query profiles](incidents.md)
+- [Doris's everyday SQL on a frozen engine](everyday-sql.md)
 - [Decorrelating subqueries](subquery-decorrelation.md)
 - [Conversions: Doris's answer, MySQL's answer, or an error](conversions.md)
 - [Exact values on an engine that cannot change](exact-values.md)

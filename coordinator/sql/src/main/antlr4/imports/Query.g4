@@ -22,13 +22,14 @@ select
     ('WHERE' where=expression)?
     ('GROUP' 'BY' groupBy)?
     ('HAVING' having=expression)?
+    ('QUALIFY' qualify=expression)?
     ('WINDOW' namedWindow (',' namedWindow)*)?
   ;
 
 setQuantifier: 'ALL' | distinct='DISTINCT';
 
 selectItem
-  : (qualifiedName '.')? '*'                                                     #allColumns
+  : (qualifiedName '.')? '*' ('EXCEPT' identifierList)?                          #allColumns
   | expression ('AS'? (identifier | STRING_LITERAL))?                            #singleColumn
   ;
 
@@ -59,6 +60,10 @@ join
 relation
   : qualifiedName ('TEMPORARY'? 'PARTITION' partitions=identifierList)?
     ('AS'? identifier)?                                                          #namedRelation
+  | relation 'LATERAL' 'VIEW' outer='OUTER'? name=identifier '(' expressionList ')'
+    alias=identifier 'AS' column=identifier                                      #lateralView
+  | name=identifier '(' (STRING_LITERAL '=' STRING_LITERAL ','?)* ')'
+    ('AS'? alias=identifier)?                                                    #tableFunction
   | '(' query ')' ('AS'? identifier identifierList?)?                            #derivedRelation
   | '(' joinedRelation (',' joinedRelation)* ')'                                 #nestedRelation
   ;
@@ -118,7 +123,9 @@ primary
   | 'POSITION' '(' operand 'IN' operand ')'                                      #position
   | 'TRIM' '(' side=('BOTH' | 'LEADING' | 'TRAILING') removed=expression? 'FROM' source=expression ')'
                                                                                  #trim
-  | functionName '(' functionArguments? ')' ('OVER' (identifier | window))?      #functionCall
+  | '[' expressionList? ']'                                                      #arrayLiteral
+  | functionName '(' functionArguments? ')'
+    (nullTreatment? 'OVER' (identifier | window))?                               #functionCall
   | niladicFunction                                                              #niladicCall
   | qualifiedName (arrow=('->' | '->>') STRING_LITERAL)?                         #columnReference
   ;
@@ -141,8 +148,10 @@ niladicFunction
 functionArguments
   : '*'
   | setQuantifier? expressionList ('AS' castType | 'FROM' from=expression ('FOR' length=expression)?)?
-    orderBy? ('SEPARATOR' separator=expression)?
+    orderBy? ('SEPARATOR' separator=expression)? nullTreatment?
   ;
+
+nullTreatment: (ignore='IGNORE' | 'RESPECT') 'NULLS';
 
 namedWindow: identifier 'AS' window;
 

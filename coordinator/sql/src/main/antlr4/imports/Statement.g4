@@ -14,13 +14,23 @@ readStatement: explainStatement | describeStatement | showStatement | showTransa
 
 // The first words of statements that Doris or MySQL has, so that the error can name them.
 unsupportedStatement
-  : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'INSTALL'
-  | 'LOAD' | 'LOCK' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
-  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNLOCK' | 'ADMIN' 'SET' | 'INSERT' 'IGNORE'
+  : 'ANALYZE' | 'BACKUP' | 'CALL' | 'COPY' | 'DEALLOCATE' | 'EXECUTE' | 'EXPORT' | 'FLUSH' | 'HELP' | 'INSTALL'
+  | 'LOAD' | 'MERGE' | 'PAUSE' | 'PREPARE' | 'REFRESH' | 'RENAME' | 'REPLACE' | 'RESTORE' | 'RESUME'
+  | 'SAVEPOINT' | 'STOP' | 'SWITCH' | 'UNINSTALL' | 'UNSET' | 'INSERT' 'IGNORE' | 'BUILD' 'INDEX' | 'WARM' 'UP'
+  | 'SET' 'PROPERTY'
+  | 'ADMIN' ('CANCEL' | 'CLEAN' | 'COMPACT' | 'COPY' | 'DIAGNOSE' | 'REBALANCE' | 'SET' | 'CHECK' 'TABLET')
   | ('CREATE' | 'DROP' | 'ALTER')
-    ( 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'INDEX' | 'JOB' | 'MATERIALIZED' 'VIEW' | 'PROCEDURE' | 'REPOSITORY'
-    | 'RESOURCE' | 'ROUTINE' 'LOAD' | 'ROW' 'POLICY' | 'TEMPORARY' | 'TRIGGER' | 'WORKLOAD')
-  | 'ADMIN'? 'SHOW' ('ALTER' | 'BACKUP' | 'EXPORT' | 'FRONTEND' 'CONFIG' | 'PROC' | 'ROUTINE'? 'LOAD')
+    ('ALIAS' | 'AGGREGATE' | 'CATALOG' | 'EXTERNAL' | 'FUNCTION' | 'GLOBAL' | 'PROCEDURE' | 'TEMPORARY' | 'TRIGGER')
+  | ('CREATE' | 'DROP' | 'ALTER' | 'CANCEL' | 'CLEAN' | 'ADMIN'? 'SHOW' 'CREATE'?) unsupportedObject
+  ;
+
+unsupportedObject
+  : 'ANALYZE' | 'BACKUP' | 'BROKER' | 'DELETE' | 'ENCRYPTKEY' | 'ENCRYPTKEYS' | 'EXPORT' | 'FILE' | 'FUNCTIONS' | 'JOB'
+  | 'PROC' | 'PROPERTY' | 'REPOSITORY' | 'REPOSITORIES' | 'RESOURCE' | 'RESOURCES' | 'RESTORE' | 'SNAPSHOT'
+  | 'SQL_BLOCK_RULE' | 'TRASH' | 'ROUTINE'? 'LOAD' | 'MATERIALIZED' ('VIEW' | 'VIEWS') | 'BUILD' 'INDEX' | 'SYNC' 'JOB'
+  | ('ROW' | 'STORAGE') 'POLICY' | 'STORAGE' ('VAULT' | 'VAULTS') | 'WORKLOAD' ('GROUP' | 'GROUPS' | 'POLICY')
+  | ('TABLE' | 'COLUMN' | 'QUERY')? 'STATS' | ('FRONTEND' | 'BACKEND') 'CONFIG' | 'DATA' 'SKEW'
+  | 'ALTER' 'TABLE' ('ROLLUP' | 'MATERIALIZED' 'VIEW')
   ;
 
 // Sessions
@@ -31,6 +41,7 @@ sessionStatement
   | 'SET' variableAssignment (',' variableAssignment)*                           #setVariables
   | ('BEGIN' 'WORK'? | 'START' 'TRANSACTION' transactionMode?)                   #beginTransaction
   | ('COMMIT' | rollback='ROLLBACK') 'WORK'?                                     #endTransaction
+  | ('LOCK' 'TABLES' tableLock (',' tableLock)* | 'UNLOCK' 'TABLES' | 'SYNC')    #noOperation
   | 'KILL' ('CONNECTION' | queryOnly='QUERY')? INTEGER_LITERAL                   #kill
   ;
 
@@ -41,6 +52,8 @@ variableAssignment
   | (variableScope? identifier | SYSTEM_VARIABLE) ('=' | ':=')
     (expression | keyword=('DEFAULT' | 'ON' | 'BINARY'))                         #assignSystemVariable
   ;
+
+tableLock: qualifiedName ('READ' 'LOCAL'? | 'WRITE');
 
 variableScope: global='GLOBAL' | 'SESSION' | 'LOCAL';
 
@@ -71,13 +84,14 @@ insertValue: '-'? number=(INTEGER_LITERAL | DECIMAL_LITERAL) | STRING_LITERAL | 
 
 updateStatement
   : 'UPDATE' qualifiedName ('AS'? alias=identifier)? 'SET' columnAssignment (',' columnAssignment)*
-    ('WHERE' where=expression)?
+    ('FROM' joinedRelation (',' joinedRelation)*)? ('WHERE' where=expression)?
   ;
 
 columnAssignment: qualifiedName '=' expression;
 
 deleteStatement
-  : 'DELETE' 'FROM' qualifiedName partitionSelection? ('AS'? alias=identifier)? ('WHERE' where=expression)?
+  : 'DELETE' 'FROM' qualifiedName partitionSelection? ('AS'? alias=identifier)?
+    ('USING' joinedRelation (',' joinedRelation)*)? ('WHERE' where=expression)?
   ;
 
 partitionSelection: ('PARTITION' | 'PARTITIONS') (identifierList | identifier);
@@ -122,9 +136,9 @@ tableDefinition
 
 tableElement: indexDefinition | keyConstraint | columnDefinition;
 
-indexDefinition
-  : 'INDEX' ifNotExists? name=identifier identifierList ('USING' kind=identifier)? propertiesClause? commentClause?
-  ;
+indexDefinition: 'INDEX' ifNotExists? name=identifier indexOptions;
+
+indexOptions: identifierList ('USING' kind=identifier)? propertiesClause? commentClause?;
 
 // MySQL's form. It is parsed so that the error can name the clause to use instead.
 keyConstraint: ('PRIMARY' | 'UNIQUE') 'KEY' identifier? identifierList;
@@ -196,12 +210,16 @@ property: key=STRING_LITERAL '=' constantValue;
 
 alterTableStatement
   : 'ALTER' 'TABLE' qualifiedName (definitionChange (',' definitionChange)* | tableChange (',' tableChange)*)
+  | 'CREATE' 'INDEX' ifNotExists? index=identifier 'ON' qualifiedName indexOptions
+  | 'DROP' 'INDEX' ifExists? index=identifier 'ON' qualifiedName
   ;
 
 definitionChange
   : 'ADD' 'COLUMN' ( columnDefinition (first='FIRST' | 'AFTER' after=identifier)?
                    | '(' columnDefinition (',' columnDefinition)* ')')           #addColumns
   | 'DROP' 'COLUMN' identifier                                                   #dropColumn
+  | 'ADD' indexDefinition                                                        #addIndex
+  | 'DROP' 'INDEX' ifExists? identifier                                          #dropIndex
   | 'RENAME' 'COLUMN' name=identifier 'TO'? newName=identifier                   #renameColumn
   | 'MODIFY' 'COLUMN' identifier commentClause                                   #modifyColumnComment
   | 'MODIFY' 'COLUMN' columnDefinition                                           #modifyColumn
@@ -285,6 +303,8 @@ catalogListing
   | ('INDEX' | 'INDEXES' | 'KEYS') ('FROM' | 'IN') qualifiedName databaseClause? #showIndexes
   | 'CREATE' ('TABLE' | 'VIEW') qualifiedName                                    #showCreateTable
   | 'CREATE' ('DATABASE' | 'SCHEMA') ifNotExists? qualifiedName                  #showCreateDatabase
+  | 'ALTER' 'TABLE' 'COLUMN' databaseClause?                                     #showSchemaChanges
+  | 'DYNAMIC' 'PARTITION' 'TABLES' databaseClause?                               #showDynamicTables
   | 'CATALOG' 'RECYCLE' 'BIN'                                                    #showRecycleBin
   ;
 

@@ -11,6 +11,11 @@ public final class IngestSettings {
           "load_commit_timeout",
           "30s",
           "Time for writing and committing a load after its last row has arrived.");
+  public static final Setting<Boolean> LOAD_STRICT_MODE =
+      Setting.ofBoolean(
+          "load_strict_mode",
+          true,
+          "The strict_mode of a Stream Load without that header. With false, as in Doris, a number or date that cannot be converted becomes NULL.");
   public static final Setting<Duration> LOAD_PUBLISH_TIMEOUT =
       Setting.ofDuration(
           "load_publish_timeout",
@@ -43,6 +48,7 @@ public final class IngestSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           LOAD_COMMIT_TIMEOUT,
+          LOAD_STRICT_MODE,
           LOAD_PUBLISH_TIMEOUT,
           LOAD_PRECOMMIT_TIMEOUT,
           MAX_JOURNALED_LOAD_BYTES,

@@ -309,6 +309,21 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
     String name = identifier == null ? decodeKeyword(context.start) : decodeLowerCase(identifier);
     SqlParser.FunctionArgumentsContext arguments = context.functionArguments();
     Call call = buildFunctionCall(name, arguments);
+    SqlParser.NullTreatmentContext nulls =
+        arguments == null || arguments.nullTreatment() == null
+            ? context.nullTreatment()
+            : arguments.nullTreatment();
+    if (nulls != null && nulls.ignore != null) {
+      if (!name.matches("(first|last)_value") || call.arguments().size() != 1) {
+        throw Syntax.createUnsupportedError("IGNORE NULLS in " + name);
+      }
+      call =
+          new Call(
+              name,
+              List.of(call.arguments().getFirst(), new SqlExpression.Constant(true)),
+              call.distinct(),
+              call.orderBy());
+    }
     boolean hasWindow = context.window() != null || context.identifier() != null;
     if (arguments != null && arguments.castType() != null) {
       SqlExpression operand = call.arguments().getFirst();
@@ -320,6 +335,11 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
     return hasWindow
         ? new SqlExpression.WindowCall(call, WindowTreeBuilder.buildWindow(context, queries))
         : call;
+  }
+
+  @Override
+  public SqlExpression visitArrayLiteral(SqlParser.ArrayLiteralContext context) {
+    return new Call("array", queries.buildExpressions(context.expressionList()));
   }
 
   private Call buildFunctionCall(

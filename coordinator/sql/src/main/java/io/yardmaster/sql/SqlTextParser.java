@@ -53,6 +53,7 @@ public final class SqlTextParser {
         return rule.apply(createParser(text, PredictionMode.LL));
       } catch (ParseCancellationException e) {
         if (e.getCause() instanceof RecognitionException cause) {
+          UnsupportedClauses.checkFailure(text.tokens(), cause.getOffendingToken());
           throw Syntax.createSyntaxError(cause.getOffendingToken(), describeError(cause));
         }
         throw e;
@@ -93,8 +94,18 @@ public final class SqlTextParser {
       case SqlParser.UNTERMINATED_STRING -> "unterminated string";
       case SqlParser.UNTERMINATED_COMMENT -> "unterminated comment";
       case SqlParser.UNEXPECTED_CHARACTER -> "unterminated backtick or invalid character";
-      default -> "unexpected token; a reserved word needs backticks to be used as a name";
+      default ->
+          isReservedWord(error.getOffendingToken())
+              ? "unexpected token; a reserved word needs backticks to be used as a name"
+              : "unexpected token";
     };
+  }
+
+  private static boolean isReservedWord(Token token) {
+    return token.getText().matches("[A-Za-z_]+")
+        && !SqlParser._ATN
+            .nextTokens(SqlParser._ATN.ruleToStartState[SqlParser.RULE_unreservedWord])
+            .contains(token.getType());
   }
 
   /** Bounds the recursion that needs no parentheses, such as that of NOT, INTERVAL and signs. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the leaves of a parse tree, and reports errors at a position in the text. */
 public final class Syntax {
+  /** Older releases of Doris print this before the name of a database. */
+  private static final String CLUSTER_PREFIX = "default_cluster:";
+
   private static final int ERROR_CONTEXT_LENGTH = 80;
 
   /** Longer numbers are read as DOUBLE, which also avoids BigDecimal's quadratic parsing. */
@@ -35,7 +38,12 @@ public final class Syntax {
 
   /** Returns the parts of a dotted name. */
   public static List<String> decodeName(QualifiedNameContext name) {
-    return name.identifier().stream().map(Syntax::decodeIdentifier).toList();
+    return name.identifier().stream()
+        .map(Syntax::decodeIdentifier)
+        .map(
+            part ->
+                part.startsWith(CLUSTER_PREFIX) ? part.substring(CLUSTER_PREFIX.length()) : part)
+        .toList();
   }
 
   /** Returns the identifiers of an optional list. */

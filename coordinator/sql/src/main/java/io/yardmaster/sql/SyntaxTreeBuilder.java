@@ -138,13 +138,15 @@ public final class SyntaxTreeBuilder {
         from.isEmpty() ? null : buildCrossJoins(from),
         context.where == null ? null : buildExpression(context.where),
         context.groupBy() == null ? List.of() : buildGroupingSets(context.groupBy()),
-        context.having == null ? null : buildExpression(context.having));
+        context.having == null ? null : buildExpression(context.having),
+        context.qualify == null ? null : buildExpression(context.qualify));
   }
 
   private SelectItem buildSelectItem(SqlParser.SelectItemContext context) {
     if (context instanceof SqlParser.AllColumnsContext all) {
       return new SelectItem.AllColumns(
-          all.qualifiedName() == null ? List.of() : decodeName(all.qualifiedName()));
+          all.qualifiedName() == null ? List.of() : decodeName(all.qualifiedName()),
+          decodeIdentifiers(all.identifierList()));
     }
     SqlParser.SingleColumnContext column = (SqlParser.SingleColumnContext) context;
     return new SelectItem.SingleColumn(
@@ -203,7 +205,7 @@ public final class SyntaxTreeBuilder {
     SqlLimits.checkLimit("the number of grouping sets", setCount, SqlLimits.MAX_GROUPING_SETS);
   }
 
-  private TableReference buildCrossJoins(List<SqlParser.JoinedRelationContext> relations) {
+  public TableReference buildCrossJoins(List<SqlParser.JoinedRelationContext> relations) {
     return buildNested(
         relations.size() - 1,
         () ->
@@ -259,6 +261,22 @@ public final class SyntaxTreeBuilder {
               buildQuery(table.query()),
               decodeAlias(table.identifier()),
               decodeIdentifiers(table.identifierList()));
+      case SqlParser.LateralViewContext view ->
+          new TableReference.LateralView(
+              buildNested(1, () -> buildRelation(view.relation())),
+              view.outer != null,
+              new SqlExpression.Call(
+                  decodeIdentifier(view.name).toLowerCase(Locale.ROOT),
+                  buildExpressions(view.expressionList())),
+              decodeIdentifier(view.alias),
+              decodeIdentifier(view.column));
+      case SqlParser.TableFunctionContext function ->
+          new TableReference.TableFunction(
+              decodeIdentifier(function.name).toLowerCase(Locale.ROOT),
+              function.STRING_LITERAL().stream()
+                  .<SqlExpression>map(literal -> text.decodeArgument(literal.getSymbol()))
+                  .toList(),
+              decodeAlias(function.alias));
       default -> buildCrossJoins(((SqlParser.NestedRelationContext) context).joinedRelation());
     };
   }

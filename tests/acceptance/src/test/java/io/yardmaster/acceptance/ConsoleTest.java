@@ -100,7 +100,7 @@ class ConsoleTest {
       socket
           .getOutputStream()
           .write(
-              "PUT /api/freight/scans/_stream_load HTTP/1.1\r\nHost: test\r\nAuthorization: %s\r\nlabel: slow\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n1\n"
+              "PUT /api/freight/scans/_stream_load HTTP/1.1\r\nHost: test\r\nAuthorization: %s\r\nlabel: slow\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n1\n\r\n"
                   .formatted(client.formatAuthorizationHeader())
                   .getBytes(UTF_8));
       assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("100");
@@ -151,8 +151,8 @@ class ConsoleTest {
   }
 
   private void checkDeadNode() {
-    cluster.getProcess(cluster.getNodes().getFirst()).kill();
-    waitForText("#alerts", "freight.scans: 2 lack a replica, 2 refuse loads, 2 are unreadable");
+    cluster.getNodes().forEach(node -> cluster.getProcess(node).kill());
+    waitForText("#alerts", "freight.scans: 4 lack a replica, 4 refuse loads, 4 are unreadable");
     browser.findElement(By.cssSelector("#nodes .dead")).click();
     assertThat(readText("#node-details")).contains("is dead").doesNotContain("netty", "Exception");
   }

@@ -39,6 +39,8 @@ public final class CallRewriter {
       return switch (call.name()) {
         case "+", "date_add", "adddate" -> new Call("date_add", first, amount, new Constant(unit));
         case "-", "date_sub", "subdate" -> new Call("date_sub", first, amount, new Constant(unit));
+        case "date_floor", "date_ceil" ->
+            new Call(call.name().replace("date", unit), first, amount);
         default -> call;
       };
     }

@@ -11,6 +11,7 @@ enum Clause {
   WHERE("where clause"),
   GROUP_BY("group statement"),
   HAVING("having clause"),
+  QUALIFY("qualify clause"),
   ORDER_BY("order clause"),
   /** The arguments of an aggregate or window function, and its OVER clause. */
   ARGUMENT("field list");
@@ -22,7 +23,7 @@ enum Clause {
   }
 
   boolean allowsWindowFunctions() {
-    return this == SELECT || this == ORDER_BY;
+    return this == SELECT || this == QUALIFY || this == ORDER_BY;
   }
 
   /**

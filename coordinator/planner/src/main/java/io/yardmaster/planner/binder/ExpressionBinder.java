@@ -9,6 +9,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.ExplicitCasts;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.HexLiterals;
 import io.yardmaster.planner.expression.SlotSource;
 import io.yardmaster.planner.expression.Slots;
@@ -168,11 +169,52 @@ final class ExpressionBinder {
     if (call.distinct() || !call.orderBy().isEmpty()) {
       throw Syntax.createUnsupportedError("DISTINCT or ORDER BY in function " + call.name());
     }
+    if (isRandomCall(call)) {
+      return bindRandomCall(call);
+    }
     List<Expr> arguments = new ArrayList<>(call.arguments().size());
     for (SqlExpression argument : call.arguments()) {
       arguments.add(bindPart(argument));
     }
     return context.getFunctions().resolveCall(call.name(), arguments);
+  }
+
+  static boolean isRandomCall(SqlExpression expression) {
+    return expression instanceof SqlExpression.Call call
+        && List.of("rand", "random", "uuid").contains(call.name());
+  }
+
+  /**
+   * The engine is deterministic, so the value is a hash of a seed, the call and the row's number.
+   */
+  private Expr bindRandomCall(SqlExpression.Call call) {
+    if (!call.arguments().isEmpty()
+        || !(clause.allowsWindowFunctions() || clause == Clause.WHERE)
+        || block.getScope().outerBlock() != null) {
+      throw Syntax.createUnsupportedError(
+          call.name()
+              + " with arguments, in a subquery expression, or outside a select list, WHERE or ORDER BY");
+    }
+    Slots slots = context.getSlots();
+    Expr rowNumber =
+        new WindowResolver(
+                List.of(),
+                List.of(),
+                new WindowDefinition.Frame(true, WindowDefinition.Frame.UNBOUNDED_PRECEDING, 0),
+                slots,
+                block::addWindow)
+            .resolveCall(new SqlExpression.Call("row_number"), List.of());
+    return context
+        .getFunctions()
+        .resolveCall(
+            call.name().equals("uuid") ? "uuid of" : "rand of",
+            context
+                .getFunctions()
+                .resolveCall(
+                    "random digits",
+                    slots.createPlaceholder(SlotSource.SessionValue.RANDOM_SEED),
+                    Expressions.createConstant(context.allocateBlockId()),
+                    rowNumber));
   }
 
   private Expr bindWindowCall(SqlExpression.WindowCall call) {

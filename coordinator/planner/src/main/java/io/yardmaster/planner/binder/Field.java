@@ -60,6 +60,9 @@ record Field(
     if (prefix.isEmpty()) {
       return visibility != Visibility.QUALIFIED_ONLY;
     }
+    if (prefix.size() == 3 && prefix.getFirst().equalsIgnoreCase(TableBinder.CATALOG_NAME)) {
+      return matchesQualifier(prefix.subList(1, 3));
+    }
     int offset = qualifier.size() - prefix.size();
     return offset >= 0
         && IntStream.range(0, prefix.size())

@@ -19,7 +19,13 @@ import org.apache.calcite.rel.core.JoinRelType;
 final class QueryBinder {
   private static final QueryBody.Select SELECT_ALL =
       new QueryBody.Select(
-          false, List.of(new SelectItem.AllColumns(List.of())), null, null, List.of(), null);
+          false,
+          List.of(new SelectItem.AllColumns(List.of(), List.of())),
+          null,
+          null,
+          List.of(),
+          null,
+          null);
 
   private final BindingContext context;
   private final Algebra algebra;

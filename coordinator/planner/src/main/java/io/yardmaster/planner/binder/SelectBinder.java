@@ -47,6 +47,7 @@ final class SelectBinder {
     selectList.items().forEach(item -> laterExpressions.add(item.expression()));
     query.orderBy().forEach(item -> laterExpressions.add(item.expression()));
     Optional.ofNullable(select.having()).ifPresent(laterExpressions::add);
+    Optional.ofNullable(select.qualify()).ifPresent(laterExpressions::add);
     new AggregationBinder(block, selectList)
         .bindAggregation(select.groupingSets(), laterExpressions);
     bindFilter(select.having(), new ExpressionBinder(block, Clause.HAVING, selectList));
@@ -56,6 +57,12 @@ final class SelectBinder {
     PlanLimits.checkColumnCount(query.orderBy().size());
     List<SortExpression> sortKeys =
         query.orderBy().stream().map(item -> bindSortKey(item, selectList)).toList();
+    if (select.qualify() != null) {
+      // Last, because every window of the block must see the rows that it removes.
+      Expr predicate =
+          new ExpressionBinder(block, Clause.QUALIFY, selectList).bindPredicate(select.qualify());
+      block.setNode(algebra.createFilter(block.getNode(), List.of(predicate)));
+    }
     if (select.distinct()) {
       List<Expr> keys = values.stream().map(Coercions::ensureType).distinct().toList();
       block.applyGrouping(algebra.createAggregate(block.getNode(), keys, List.of()), keys);
@@ -97,7 +104,12 @@ final class SelectBinder {
     }
     Map<Boolean, List<SqlExpression>> conjunctsBySubquery =
         SyntaxTrees.splitConjuncts(predicate).stream()
-            .collect(Collectors.partitioningBy(SyntaxTrees::containsSubquery));
+            .collect(
+                Collectors.partitioningBy(
+                    conjunct ->
+                        SyntaxTrees.containsSubquery(conjunct)
+                            || !SyntaxTrees.findOutermost(conjunct, ExpressionBinder::isRandomCall)
+                                .isEmpty()));
     // Plain conjuncts go below the subqueries, whose domains they shrink. Correlated ones go on
     // top, from where the enclosing query can pull them up.
     List<Expr> lower = new ArrayList<>();

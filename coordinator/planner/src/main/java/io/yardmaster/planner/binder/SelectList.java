@@ -24,8 +24,8 @@ record SelectList(List<SelectList.Item> items) {
     List<Item> items = new ArrayList<>();
     for (SelectItem selectItem : selectItems) {
       switch (selectItem) {
-        case SelectItem.AllColumns(List<String> qualifier) ->
-            items.addAll(expandStar(qualifier, block));
+        case SelectItem.AllColumns(List<String> qualifier, List<String> excludedNames) ->
+            items.addAll(excludeItems(expandStar(qualifier, block), excludedNames));
         case SelectItem.SingleColumn(SqlExpression.HexLiteral _, _, _) ->
             throw Syntax.createUnsupportedError(
                 "Use CAST to CHAR or BIGINT: a hexadecimal literal as a result column");
@@ -58,6 +58,18 @@ record SelectList(List<SelectList.Item> items) {
           qualifier.isEmpty()
               ? "SELECT * needs a FROM clause"
               : "Unknown table '%s'".formatted(String.join(".", qualifier)));
+    }
+    return items;
+  }
+
+  private static List<Item> excludeItems(List<Item> items, List<String> names) {
+    for (String name : names) {
+      if (!items.removeIf(item -> item.name().equalsIgnoreCase(name))) {
+        throw Clause.SELECT.createUnknownColumnError(name);
+      }
+    }
+    if (items.isEmpty()) {
+      throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "SELECT * EXCEPT leaves no column");
     }
     return items;
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds the tables, views and derived tables of a FROM clause. */
 final class TableBinder {
   /** The name that Doris gives its own catalog in three-part table names. */
-  private static final String CATALOG_NAME = "internal";
+  static final String CATALOG_NAME = "internal";
 
   /** The input of a SELECT without FROM. Calcite does not allow an operator without columns. */
   private static final LogicalPlan ONE_ROW =
@@ -50,6 +50,10 @@ final class TableBinder {
               .bindQuery(table.query(), scope)
               .rename(
                   table.alias() == null ? List.of() : List.of(table.alias()), table.columnNames());
+      case TableReference.LateralView view ->
+          new GeneratorBinder(context, scope).bindLateralView(view, bindFrom(view.input()));
+      case TableReference.TableFunction function ->
+          new GeneratorBinder(context, scope).bindTableFunction(function);
       case TableReference.Join join -> {
         context.getLimits().countJoin();
         yield new JoinBinder(context, scope, join, bindFrom(join.left()), bindFrom(join.right()))
@@ -130,7 +134,7 @@ final class TableBinder {
         fields);
   }
 
-  private Relation createRelation(SourceNode.Reader source, List<Field> fields) {
+  Relation createRelation(SourceNode.Reader source, List<Field> fields) {
     return new Relation(
         readSource(source, fields.stream().map(field -> field.value().type()).toList()), fields);
   }

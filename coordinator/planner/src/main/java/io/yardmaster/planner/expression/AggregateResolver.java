@@ -71,6 +71,9 @@ public final class AggregateResolver {
         List.of("std", "stddev", "stddev_pop"),
         self -> createCall("sqrt", self.resolveVariance(0)));
     addRule.accept(List.of("stddev_samp"), self -> createCall("sqrt", self.resolveVariance(1)));
+    addRule.accept(List.of("covar", "covar_pop"), self -> self.resolveCovariance(0));
+    addRule.accept(List.of("covar_samp"), self -> self.resolveCovariance(1));
+    addRule.accept(List.of("corr"), AggregateResolver::resolveCorrelation);
     addRule.accept(List.of("group_concat"), AggregateResolver::resolveGroupConcat);
     addRule.accept(
         List.of("percentile", "percentile_approx"), AggregateResolver::resolvePercentile);
@@ -164,6 +167,39 @@ public final class AggregateResolver {
         "/",
         squaredDeviations,
         createCall("subtract", count, createConstant(lostDegreesOfFreedom)));
+  }
+
+  private Expr resolveCovariance(long lostDegreesOfFreedom) {
+    Expr x = getPairedValue(0);
+    return functions.resolveCall(
+        "/",
+        addAggregate(Kind.SQUARED_DEVIATIONS, x, getPairedValue(1)),
+        createCall("subtract", addAggregate(Kind.COUNT, x), createConstant(lostDegreesOfFreedom)));
+  }
+
+  private Expr resolveCorrelation() {
+    Expr x = getPairedValue(0);
+    Expr y = getPairedValue(1);
+    Expr variances =
+        createCall(
+            "multiply",
+            addAggregate(Kind.SQUARED_DEVIATIONS, x),
+            addAggregate(Kind.SQUARED_DEVIATIONS, y));
+    return functions.resolveCall(
+        "/", addAggregate(Kind.SQUARED_DEVIATIONS, x, y), createCall("sqrt", variances));
+  }
+
+  /** Returns one of two arguments, or NULL in a row where the other is NULL. */
+  private Expr getPairedValue(int index) {
+    checkArgumentCount(2, 2);
+    if (call.distinct()) {
+      throw Syntax.createUnsupportedError("DISTINCT in " + call.name());
+    }
+    return functions.resolveCall(
+        "if",
+        functions.resolveCall("is_null", arguments.get(1 - index)),
+        Expressions.UNTYPED_NULL,
+        convertValue(arguments.get(index), Types.DOUBLE));
   }
 
   private Expr resolveGroupConcat() {

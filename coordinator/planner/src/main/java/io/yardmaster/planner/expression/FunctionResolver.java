@@ -8,6 +8,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,23 @@ public final class FunctionResolver {
       case "truncate" -> resolveWithDigits(name, convertRoundingOperand(name, arguments));
       case "json_extract", "json_keys" -> JsonFunctionResolver.resolveExtraction(name, arguments);
       case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
+      case "field" -> resolveField(checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE));
+      case "elt" ->
+          selectByIndex(
+              checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE).getFirst(),
+              1,
+              arguments.stream().skip(1).map(value -> convertValue(value, Types.STRING)).toList());
+      case "array",
+          "split_by_string",
+          "array_agg",
+          "collect_list",
+          "collect_set",
+          "percentile_array",
+          "retention" ->
+          throw Syntax.createUnsupportedError(
+              "Function %s, which returns an ARRAY,".formatted(name));
+      case "json_set", "json_insert", "json_replace", "window_funnel" ->
+          throw Syntax.createUnsupportedError("Function " + name);
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
       case "engine nullif" -> OverloadResolver.resolveCall("nullif", arguments);
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
@@ -117,6 +135,28 @@ public final class FunctionResolver {
     return Expressions.concatLists(
         NumericText.convertOperands(arguments.subList(0, 1), this),
         arguments.subList(1, arguments.size()));
+  }
+
+  /**
+   * Returns the one of {@code values} at {@code index}, which counts from {@code firstIndex}, or
+   * NULL.
+   */
+  public Expr selectByIndex(Expr index, long firstIndex, List<Expr> values) {
+    List<Expr> branches = new ArrayList<>(List.of(index));
+    for (int offset = 0; offset < values.size(); offset++) {
+      branches.addAll(List.of(createConstant(firstIndex + offset), values.get(offset)));
+    }
+    branches.add(Expressions.UNTYPED_NULL);
+    return values.isEmpty() ? Expressions.UNTYPED_NULL : resolveSimpleCase(branches);
+  }
+
+  private Expr resolveField(List<Expr> arguments) {
+    List<Expr> branches = new ArrayList<>(arguments.subList(0, 1));
+    for (int position = 1; position < arguments.size(); position++) {
+      branches.addAll(List.of(arguments.get(position), createConstant((long) position)));
+    }
+    branches.add(createConstant(0L));
+    return resolveSimpleCase(branches);
   }
 
   private Expr resolveSimpleCase(List<Expr> arguments) {

@@ -36,7 +36,9 @@ public sealed interface SlotSource {
     SESSION_TIME_ZONE,
     DATABASE,
     USER,
-    CONNECTION_ID;
+    CONNECTION_ID,
+    /** Differs between statements. No function returns it. */
+    RANDOM_SEED;
 
     @Override
     public Constant readValue(List<Constant> arguments, PlanningContext context) {
@@ -48,6 +50,7 @@ public sealed interface SlotSource {
             case DATABASE -> context.getCurrentDatabase();
             case USER -> context.getUser();
             case CONNECTION_ID -> context.getConnectionId();
+            case RANDOM_SEED -> context.getConnectionId() + " " + context.getStartTime();
           });
     }
   }

@@ -110,7 +110,10 @@ final class TemporalFunctionResolver {
           resolveParsing(
               checkArgumentCount(name, arguments, 2, 2).getFirst(),
               resolveFormat(arguments.getLast()));
-      default -> null;
+      case "date_add or fail" ->
+          inheritFractionDigits(
+              resolveWithUnit("date_add", checkArgumentCount(name, arguments, 3, 3), 2), 0);
+      default -> new UnitFunctionResolver(functions).tryResolveCall(name, arguments);
     };
   }
 

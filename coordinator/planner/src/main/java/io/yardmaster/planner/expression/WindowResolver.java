@@ -63,8 +63,16 @@ public final class WindowResolver {
         yield addAnalytic(name, Types.BIGINT, List.of(bucketCount));
       }
       case "first_value", "last_value" -> {
-        Expr value = Coercions.ensureType(checkArgumentCount(name, arguments, 1, 1).getFirst());
-        yield addAnalytic(name, value.type(), List.of(value));
+        Expr value = Coercions.ensureType(checkArgumentCount(name, arguments, 1, 2).getFirst());
+        boolean skipsNulls =
+            arguments.size() == 2
+                && slots
+                    .evaluateConstant(
+                        convertValue(arguments.getLast(), Types.BOOLEAN),
+                        "The second argument of " + name)
+                    .equals(Expressions.TRUE);
+        yield addAnalytic(
+            name, value.type(), skipsNulls ? List.of(value, Expressions.TRUE) : List.of(value));
       }
       case "nth_value" -> {
         Expr value = Coercions.ensureType(checkArgumentCount(name, arguments, 2, 2).getFirst());

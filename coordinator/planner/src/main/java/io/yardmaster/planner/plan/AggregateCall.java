@@ -33,7 +33,10 @@ public record AggregateCall(
     PERCENTILE,
     /** Like PERCENTILE, but estimated in bounded memory if a group has many values. */
     APPROXIMATE_PERCENTILE,
-    /** (DOUBLE value) to DOUBLE: the sum of the squared differences from the mean. */
+    /**
+     * (DOUBLE x, [DOUBLE y]) to DOUBLE: the sum of the products of their differences from their
+     * means. y defaults to x.
+     */
     SQUARED_DEVIATIONS
   }
 }

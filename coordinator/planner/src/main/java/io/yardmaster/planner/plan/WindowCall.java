@@ -41,9 +41,9 @@ public sealed interface WindowCall {
     LAG,
     /** (T value, offset, T default) to T. */
     LEAD,
-    /** (T value) to T. */
+    /** (T value) to T. With a second argument, it skips NULL. */
     FIRST_VALUE,
-    /** (T value) to T. */
+    /** Like FIRST_VALUE. */
     LAST_VALUE,
     /** (T value, position from 1) to T. */
     NTH_VALUE

@@ -14,6 +14,11 @@ final class AnalyticFunctions implements WindowFunction {
   private final WindowCall.Analytic call;
   private final WindowRows rows;
 
+  /** Frames only move forward, so a search for a value that is not NULL continues here. */
+  private int searchRow;
+
+  private int lastNonNullRow = RowStore.NO_ROW;
+
   AnalyticFunctions(WindowCall.Analytic call, WindowRows rows) {
     this.call = call;
     this.rows = rows;
@@ -31,8 +36,8 @@ final class AnalyticFunctions implements WindowFunction {
       case CUME_DIST -> computeFractions(rows::getPeerEnd, this::getPartitionSize);
       case LAG -> selectNeighbors(-getConstant(1));
       case LEAD -> selectNeighbors(getConstant(1));
-      case FIRST_VALUE -> selectInFrames(row -> rows.getFrameStart(row, call.frame()));
-      case LAST_VALUE -> selectInFrames(row -> rows.getFrameEnd(row, call.frame()) - 1L);
+      case FIRST_VALUE -> selectInFrames(this::findFirstValue);
+      case LAST_VALUE -> selectInFrames(this::findLastValue);
       case NTH_VALUE ->
           selectInFrames(
               row ->
@@ -92,6 +97,34 @@ final class AnalyticFunctions implements WindowFunction {
                     locator.applyAsLong(row),
                     rows.getFrameStart(row, call.frame()),
                     rows.getFrameEnd(row, call.frame()))));
+  }
+
+  private int findFirstValue(int row) {
+    searchRow = Math.max(searchRow, rows.getFrameStart(row, call.frame()));
+    while (skipsNulls() && searchRow < rows.getPartitionEnd(row) && isNull(searchRow)) {
+      searchRow++;
+    }
+    return searchRow;
+  }
+
+  private int findLastValue(int row) {
+    int end = rows.getFrameEnd(row, call.frame());
+    if (!skipsNulls()) {
+      return end - 1;
+    }
+    for (; searchRow < end; searchRow++) {
+      lastNonNullRow = isNull(searchRow) ? lastNonNullRow : searchRow;
+    }
+    return lastNonNullRow;
+  }
+
+  private boolean skipsNulls() {
+    return call.arguments().size() == 2;
+  }
+
+  private boolean isNull(int row) {
+    RowStore.Page page = rows.getStore().getPage(row);
+    return page.rows().getColumn(call.arguments().getFirst()).isNull(row - page.start());
   }
 
   private Vector selectValues(int[] selectedRows) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 final class SquaredDeviationsAccumulator implements Accumulator {
   private long[] counts = {};
   private double[] means = {};
+  private double[] otherMeans = {};
   private double[] sums = {};
 
   @Override
@@ -26,19 +27,23 @@ final class SquaredDeviationsAccumulator implements Accumulator {
   public void growTo(int groupCapacity) {
     counts = Arrays.copyOf(counts, groupCapacity);
     means = Arrays.copyOf(means, groupCapacity);
+    otherMeans = Arrays.copyOf(otherMeans, groupCapacity);
     sums = Arrays.copyOf(sums, groupCapacity);
   }
 
   @Override
   public void addRows(int[] groups, Batch arguments) {
     Vector values = arguments.getColumn(0);
+    Vector otherValues = arguments.getColumn(arguments.getColumnCount() - 1);
     for (int row = 0; row < groups.length; row++) {
       if (!values.isNull(row)) {
         int group = groups[row];
         double value = values.getDouble(row);
         double deviation = value - means[group];
         means[group] += deviation / ++counts[group];
-        sums[group] += deviation * (value - means[group]);
+        double otherValue = otherValues.getDouble(row);
+        otherMeans[group] += (otherValue - otherMeans[group]) / counts[group];
+        sums[group] += deviation * (otherValue - otherMeans[group]);
       }
     }
   }

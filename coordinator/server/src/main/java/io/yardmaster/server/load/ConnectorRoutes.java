@@ -46,6 +46,10 @@ public record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
             (call, identity) -> describeSchema(getTable(call, identity)).toFuture());
     router.addRoute("GET", "/api/{db}/{table}/_schema", schema);
     router.addRoute("GET", "/api/internal/{db}/{table}/_schema", schema);
+    router.addRoute(
+        "POST",
+        "/api/{db}/{table}/_query_plan",
+        authentication.requireUser((_, _) -> refuseRead().toFuture()));
     // Every table can add and drop value columns without a rewrite (R5).
     router.addRoute(
         "GET",
@@ -90,6 +94,16 @@ public record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
             "columnNames", List.of("Host", "HttpPort", "QueryPort", "Alive"), "rows", rows));
   }
 
+  /** Connectors report the field exception, but not the body of an HTTP error. */
+  private static HttpReply refuseRead() {
+    return HttpReply.ofSuccess(
+        ImmutableMap.of(
+            "status",
+            501,
+            "exception",
+            "Connectors cannot read from Yardmaster's storage nodes; read through JDBC on the MySQL port"));
+  }
+
   private Table getTable(HttpCall call, Identity identity) {
     MetadataImage image = Futures.await(metadata.awaitReadBarrier());
     identity.checkCanSee(image, call.getPathParameter("db"), call.getPathParameter("table"));
@@ -116,20 +130,21 @@ public record ConnectorRoutes(MetadataView metadata, ClusterHealth health) {
   private static Map<String, Object> describeColumn(ColumnDefinition definition) {
     Column column = definition.getColumn();
     DataType type = column.getType();
+    String typeName = TYPE_NAME_SPLITTER.splitToList(definition.getDeclaredType()).getFirst();
     return ImmutableMap.of(
-        "name", definition.getName(),
+        "name",
+        definition.getName(),
         "type",
-            Ascii.toUpperCase(
-                TYPE_NAME_SPLITTER.splitToList(definition.getDeclaredType()).getFirst()),
-        "comment", definition.getComment(),
-        "precision", type.getPrecision(),
+        typeName.equals("text") ? "STRING" : Ascii.toUpperCase(typeName),
+        "comment",
+        definition.getComment(),
+        "precision",
+        type.getPrecision(),
         "scale",
-            type.getKind() == TypeKind.DATETIME
-                ? definition.getDatetimePrecision()
-                : type.getScale(),
+        type.getKind() == TypeKind.DATETIME ? definition.getDatetimePrecision() : type.getScale(),
         "aggregation_type",
-            column.getAggregation() == Aggregation.NO_AGGREGATION
-                ? ""
-                : column.getAggregation().name());
+        column.getAggregation() == Aggregation.NO_AGGREGATION
+            ? ""
+            : column.getAggregation().name());
   }
 }

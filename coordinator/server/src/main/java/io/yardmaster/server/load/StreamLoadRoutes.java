@@ -2,6 +2,7 @@ package io.yardmaster.server.load;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataView;
@@ -9,6 +10,7 @@ import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.stream.LoadBody;
 import io.yardmaster.ingest.stream.RowReport;
 import io.yardmaster.ingest.stream.StreamLoadReply;
@@ -23,6 +25,7 @@ import io.yardmaster.statement.proto.Incident;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ final class StreamLoadRoutes {
   private final StreamLoader loader;
   private final Diagnostics diagnostics;
   private final MetadataView metadata;
+  private final boolean isStrictByDefault;
   private final HostAndPort ownAddress;
 
   /** Least recently used: a frequency-based cache would evict the newest log before it is read. */
@@ -54,6 +58,7 @@ final class StreamLoadRoutes {
     this.diagnostics = diagnostics;
     this.loader = loader;
     metadata = cluster.metadata();
+    isStrictByDefault = cluster.settings().get(IngestSettings.LOAD_STRICT_MODE);
     ownAddress =
         ConnectorRoutes.getReachableAddress(
             cluster.settings().get(CoordinatorSettings.HTTP_ADDRESS),
@@ -88,7 +93,7 @@ final class StreamLoadRoutes {
             database,
             table,
             identity.user(),
-            call.headers(),
+            addDefaultHeaders(call.headers()),
             body,
             image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
     return loader
@@ -99,6 +104,15 @@ final class StreamLoadRoutes {
               recordLoad(request, identity, reply);
               return toHttpReply(request, reply, call.encrypted());
             });
+  }
+
+  private Map<String, String> addDefaultHeaders(Map<String, String> headers) {
+    return isStrictByDefault
+        ? headers
+        : ImmutableMap.<String, String>builder()
+            .put("strict_mode", "false")
+            .putAll(headers)
+            .buildKeepingLast();
   }
 
   private void recordLoad(StreamLoadRequest request, Identity identity, StreamLoadReply reply) {

@@ -17,7 +17,8 @@ public sealed interface QueryBody permits Query, QueryBody.Select, QueryBody.Set
       @Nullable TableReference from,
       @Nullable SqlExpression where,
       List<List<SqlExpression>> groupingSets,
-      @Nullable SqlExpression having)
+      @Nullable SqlExpression having,
+      @Nullable SqlExpression qualify)
       implements QueryBody {}
 
   /** {@code operator} applied to two or more {@code operands} from left to right. */

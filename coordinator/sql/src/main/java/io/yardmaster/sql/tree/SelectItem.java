@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of the select list. */
 public sealed interface SelectItem {
-  /** {@code *}, or {@code qualifier.*}. */
-  record AllColumns(List<String> qualifier) implements SelectItem {}
+  /** {@code *}, or {@code qualifier.*}, with the names after EXCEPT. */
+  record AllColumns(List<String> qualifier, List<String> excludedNames) implements SelectItem {}
 
   /** An expression. Without an alias, its {@code sourceText} names the result column. */
   record SingleColumn(SqlExpression expression, @Nullable String alias, String sourceText)

@@ -23,6 +23,19 @@ public sealed interface TableReference {
       @Nullable SqlExpression condition)
       implements TableReference {}
 
+  /** {@code input LATERAL VIEW [OUTER] generator alias AS columnName}. */
+  record LateralView(
+      TableReference input,
+      boolean outer,
+      SqlExpression.Call generator,
+      String alias,
+      String columnName)
+      implements TableReference {}
+
+  /** {@code name('key' = 'value', ...) alias}. In {@code properties}, keys and values alternate. */
+  record TableFunction(String name, List<SqlExpression> properties, @Nullable String alias)
+      implements TableReference {}
+
   /** A cross join is an inner join without a condition. */
   enum JoinType {
     INNER,

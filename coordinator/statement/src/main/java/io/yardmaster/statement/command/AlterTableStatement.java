@@ -43,12 +43,20 @@ public final class AlterTableStatement {
   }
 
   public void applyChanges(SqlTextParser parser) {
-    if (statement.definitionChange().isEmpty()) {
+    if (!statement.tableChange().isEmpty()) {
       statement.tableChange().forEach(this::applyTableChange);
       return;
     }
     DefinitionEditor editor = new DefinitionEditor(table.definition(), parser);
     statement.definitionChange().forEach(editor::applyChange);
+    if (statement.indexOptions() != null) {
+      editor.addIndex(
+          decodeIdentifier(statement.index),
+          statement.indexOptions(),
+          statement.ifNotExists() != null);
+    } else if (statement.index != null) {
+      editor.dropIndex(decodeIdentifier(statement.index), statement.ifExists() != null);
+    }
     context.executeCommand(
         Command.newBuilder()
             .setAlterTable(

@@ -52,20 +52,26 @@ public final class ColumnTypes {
       case "bigint" -> describeType(Types.BIGINT);
       case "largeint" ->
           describeType(Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0)).setDeclaredType(name);
-      case "float", "double" -> {
-        checkValid(arguments.isEmpty(), "Type %s takes no precision; use DECIMAL", name);
-        yield describeType(name.equals("float") ? Types.FLOAT : Types.DOUBLE);
+      case "float", "double", "real" -> {
+        int bitCount =
+            Iterables.getFirst(
+                arguments, name.equals("float") ? Float.PRECISION : Double.PRECISION);
+        checkValid(
+            arguments.size() <= (name.equals("float") ? 1 : 0) && bitCount <= Double.PRECISION,
+            "Type %s takes no precision, other than FLOAT(p) with up to 53 bits; use DECIMAL",
+            name);
+        yield describeType(bitCount <= Float.PRECISION ? Types.FLOAT : Types.DOUBLE);
       }
       case "decimal", "decimalv2", "decimalv3", "numeric" ->
           describeType(resolveDecimal(arguments));
       case "date", "datev1", "datev2" -> describeType(Types.DATE);
-      case "datetime", "datetimev1", "datetimev2" ->
+      case "datetime", "datetimev1", "datetimev2", "timestamp" ->
           describeDateTime(Iterables.getFirst(arguments, 0));
       case "char" -> describeBoundedString(name, Iterables.getFirst(arguments, 1), MAX_CHAR_LENGTH);
       case "varchar" ->
           describeBoundedString(
               name, Iterables.getFirst(arguments, MAX_VARCHAR_LENGTH), MAX_VARCHAR_LENGTH);
-      case "string", "text" -> describeType(Types.STRING);
+      case "string", "text", "mediumtext", "longtext" -> describeType(Types.STRING);
       case "json", "jsonb" -> describeType(Types.STRING).setDeclaredType("json");
       default -> throw createUnsupportedError("Type " + name.toUpperCase(Locale.ROOT));
     };

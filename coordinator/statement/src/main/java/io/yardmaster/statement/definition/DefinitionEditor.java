@@ -20,6 +20,7 @@ import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.AddColumnsContext;
 import io.yardmaster.sql.grammar.SqlParser.ColumnDefinitionContext;
 import io.yardmaster.sql.grammar.SqlParser.DefinitionChangeContext;
@@ -32,6 +33,7 @@ import io.yardmaster.sql.grammar.SqlParser.SetPropertiesContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -61,6 +63,13 @@ public final class DefinitionEditor {
       case AddColumnsContext add ->
           add.columnDefinition().forEach(column -> addColumn(column, findInsertionIndex(add)));
       case DropColumnContext drop -> dropColumn(decodeIdentifier(drop.identifier()));
+      case SqlParser.AddIndexContext add ->
+          addIndex(
+              decodeIdentifier(add.indexDefinition().name),
+              add.indexDefinition().indexOptions(),
+              add.indexDefinition().ifNotExists() != null);
+      case SqlParser.DropIndexContext drop ->
+          dropIndex(decodeIdentifier(drop.identifier()), drop.ifExists() != null);
       case RenameColumnContext rename ->
           renameColumn(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
       case ModifyColumnContext modify -> modifyColumn(modify.columnDefinition());
@@ -74,6 +83,24 @@ public final class DefinitionEditor {
           setProperties(Clauses.decodePropertyList(set.propertyList()));
       default -> throw createUnsupportedError(getSourceText(change));
     }
+  }
+
+  public void addIndex(String name, SqlParser.IndexOptionsContext options, boolean ifNotExists) {
+    if (hasIndex(name)) {
+      checkValid(ifNotExists, "Index '%s' already exists", name);
+    } else {
+      IndexClauses.addIndex(table, name, options);
+    }
+  }
+
+  public void dropIndex(String name, boolean ifExists) {
+    checkValid(ifExists || hasIndex(name), "Index '%s' does not exist", name);
+    List<String> remaining = IndexClauses.listOtherClauses(table, name, parser);
+    table.clearIndexClauses().addAllIndexClauses(remaining);
+  }
+
+  private boolean hasIndex(String name) {
+    return IndexClauses.listOtherClauses(table, name, parser).size() < table.getIndexClausesCount();
   }
 
   /** Inserts {@code column} under a new id, which it returns. */

@@ -10,6 +10,7 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.IndexDefinitionContext;
 import io.yardmaster.statement.support.SqlQuoting;
+import io.yardmaster.statement.support.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -20,12 +21,31 @@ import java.util.stream.Stream;
 final class IndexClauses {
   private IndexClauses() {}
 
-  static String formatIndex(
-      IndexDefinitionContext index, UnaryOperator<List<String>> columnMapping) {
+  static void addIndex(
+      TableDefinition.Builder table, String name, SqlParser.IndexOptionsContext options) {
+    decodeIdentifiers(options.identifierList())
+        .forEach(column -> Tables.getColumnIndex(table, column));
+    table.addIndexClauses(formatIndex(name, options, UnaryOperator.identity()));
+  }
+
+  /** Returns the clauses of the indexes that are not called {@code name}. */
+  static List<String> listOtherClauses(
+      TableDefinition.Builder table, String name, SqlTextParser parser) {
+    return table.getIndexClausesList().stream()
+        .filter(clause -> !decodeIdentifier(parseIndex(clause, parser).name).equalsIgnoreCase(name))
+        .toList();
+  }
+
+  private static IndexDefinitionContext parseIndex(String clause, SqlTextParser parser) {
+    return parser.parse(SqlText.tokenize(clause), SqlParser::standaloneIndex).indexDefinition();
+  }
+
+  private static String formatIndex(
+      String name, SqlParser.IndexOptionsContext index, UnaryOperator<List<String>> columnMapping) {
     StringJoiner text =
         new StringJoiner(" ")
             .add("INDEX")
-            .add(SqlQuoting.quoteIdentifier(decodeIdentifier(index.name)))
+            .add(SqlQuoting.quoteIdentifier(name))
             .add(
                 SqlQuoting.quoteIdentifiers(
                     columnMapping.apply(decodeIdentifiers(index.identifierList()))));
@@ -45,14 +65,15 @@ final class IndexClauses {
       UnaryOperator<List<String>> columnMapping) {
     List<String> clauses =
         table.getIndexClausesList().stream()
-            .map(
-                clause ->
-                    parser
-                        .parse(SqlText.tokenize(clause), SqlParser::standaloneIndex)
-                        .indexDefinition())
+            .map(clause -> parseIndex(clause, parser))
             .filter(
-                index -> !columnMapping.apply(decodeIdentifiers(index.identifierList())).isEmpty())
-            .map(index -> formatIndex(index, columnMapping))
+                index ->
+                    !columnMapping
+                        .apply(decodeIdentifiers(index.indexOptions().identifierList()))
+                        .isEmpty())
+            .map(
+                index ->
+                    formatIndex(decodeIdentifier(index.name), index.indexOptions(), columnMapping))
             .toList();
     table.clearIndexClauses().addAllIndexClauses(clauses);
   }

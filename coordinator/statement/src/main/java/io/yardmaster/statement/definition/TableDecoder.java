@@ -28,6 +28,7 @@ import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlParser.DistributionClauseContext;
 import io.yardmaster.sql.grammar.SqlParser.KeyClauseContext;
 import io.yardmaster.sql.grammar.SqlParser.PartitionClauseContext;
@@ -41,7 +42,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes and validates the clauses of CREATE TABLE. */
@@ -193,10 +193,10 @@ public final class TableDecoder {
       List<TableElementContext> elements, TableDefinition.Builder table) {
     for (TableElementContext element : elements) {
       if (element.indexDefinition() != null) {
-        decodeIdentifiers(element.indexDefinition().identifierList())
-            .forEach(name -> Tables.getColumnIndex(table, name));
-        table.addIndexClauses(
-            IndexClauses.formatIndex(element.indexDefinition(), UnaryOperator.identity()));
+        IndexClauses.addIndex(
+            table,
+            Syntax.decodeIdentifier(element.indexDefinition().name),
+            element.indexDefinition().indexOptions());
       }
     }
   }

@@ -4,6 +4,7 @@ import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeName;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CaseFormat;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -13,6 +14,7 @@ import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.CatalogListingContext;
 import io.yardmaster.sql.grammar.SqlParser.DatabaseClauseContext;
 import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
@@ -31,6 +33,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.SqlQuoting;
 import io.yardmaster.statement.support.TableName;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,10 @@ public final class CatalogListings {
           showCreateTable(catalog.getRelation(context.resolveTableName(show.qualifiedName())));
       case ShowCreateDatabaseContext show ->
           showCreateDatabase(TableName.decodeDatabaseName(show.qualifiedName()));
+      case SqlParser.ShowSchemaChangesContext show ->
+          listSchemaChanges(resolveDatabase(show.databaseClause(), context));
+      case SqlParser.ShowDynamicTablesContext show ->
+          listDynamicTables(resolveDatabase(show.databaseClause(), context));
       default -> listRecycleBin();
     };
   }
@@ -99,6 +106,44 @@ public final class CatalogListings {
     return database == null
         ? context.resolveTableName(name)
         : new TableName(resolveDatabase(database, context), decodeName(name).getLast());
+  }
+
+  /**
+   * A change is complete when its statement returns, so a script that polls for it finds each table
+   * finished.
+   */
+  private VirtualTable listSchemaChanges(String database) {
+    return new Listing<Table>()
+        .addInteger("JobId", Table::id)
+        .addText("TableName", Table::name)
+        .addNulls(Types.DATETIME, "CreateTime FinishTime")
+        .addText("State", _ -> "FINISHED")
+        .addText("Msg", _ -> "")
+        .build(() -> listStoredTables(database));
+  }
+
+  private VirtualTable listDynamicTables(String database) {
+    Listing<Table> listing = new Listing<Table>().addText("TableName", Table::name);
+    for (String column : List.of("Enable", "TimeUnit", "Start", "End", "Prefix", "Buckets")) {
+      String key =
+          "dynamic_partition." + CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, column);
+      listing.addText(column, table -> table.definition().getPropertiesMap().get(key));
+    }
+    return listing.build(
+        () ->
+            listStoredTables(database)
+                .filter(
+                    table -> table.definition().containsProperties("dynamic_partition.time_unit")));
+  }
+
+  private Stream<Table> listStoredTables(String database) {
+    return catalog
+        .listRelations(database)
+        .flatMap(
+            relation ->
+                relation.content() instanceof CatalogRelation.StoredTable(Table table)
+                    ? Stream.of(table)
+                    : Stream.empty());
   }
 
   private VirtualTable listTables(String database, boolean full, boolean viewsOnly) {

@@ -72,6 +72,8 @@ public final class SessionStatements {
               .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
       case BeginTransactionContext _ -> session.setTransactionMode(TransactionMode.EXPLICIT);
       case EndTransactionContext end -> endTransaction(end.rollback != null, session);
+      case SqlParser.NoOperationContext
+              _ -> {} // Doris locks nothing either, and every read is current.
       case KillContext kill -> killSession(kill, context);
       default -> throw createUnsupportedError(statement.start.getText());
     }

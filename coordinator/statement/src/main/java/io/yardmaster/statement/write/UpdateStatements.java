@@ -27,6 +27,7 @@ import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.PartitionVersion;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.sql.SyntaxTreeBuilder;
+import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.ColumnAssignmentContext;
 import io.yardmaster.sql.grammar.SqlParser.DeleteStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.IdentifierContext;
@@ -44,6 +45,7 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,7 @@ public final class UpdateStatements {
   /** Sets {@code assignments} in the rows of {@code source} that satisfy {@code condition}. */
   private record Rewrite(
       TableReference.NamedTable source,
+      List<SqlParser.JoinedRelationContext> joinedRelations,
       Map<String, SqlExpression> assignments,
       @Nullable SqlExpression condition) {}
 
@@ -102,7 +105,11 @@ public final class UpdateStatements {
     SqlExpression condition =
         statement.where == null ? null : trees.buildExpression(statement.where);
     Rewrite rewrite =
-        new Rewrite(createSource(name, List.of(), statement.alias), assignments, condition);
+        new Rewrite(
+            createSource(name, List.of(), statement.alias),
+            statement.joinedRelation(),
+            assignments,
+            condition);
     return retryOnConflict(name, (table, _) -> attemptRewrite(rewrite, table));
   }
 
@@ -134,7 +141,10 @@ public final class UpdateStatements {
     TableDefinition definition = table.definition();
 
     TableReference.NamedTable source = createSource(name, partitionNames, statement.alias);
-    Optional<Expr> compiled = compileCondition(condition, source, definition);
+    Optional<Expr> compiled =
+        statement.joinedRelation().isEmpty()
+            ? compileCondition(condition, source, definition)
+            : Optional.empty();
     if (compiled.orElse(null) instanceof Expr.Constant constant
         && !Objects.equals(constant.value(), true)) {
       return StatementResult.EMPTY;
@@ -172,7 +182,12 @@ public final class UpdateStatements {
     }
     String marker = table.getColumn(definition.getDeleteMarkerColumnId()).getName();
     return attemptRewrite(
-        new Rewrite(source, Map.of(marker, new SqlExpression.Constant(true)), condition), table);
+        new Rewrite(
+            source,
+            statement.joinedRelation(),
+            Map.of(marker, new SqlExpression.Constant(true)),
+            condition),
+        table);
   }
 
   private Optional<Expr> compileCondition(
@@ -223,7 +238,7 @@ public final class UpdateStatements {
     }
     Map<ColumnDefinition, SqlExpression> values = new LinkedHashMap<>();
     Tables.getKeyColumns(definition)
-        .forEach(key -> values.put(key, new SqlExpression.ColumnName(List.of(key.getName()))));
+        .forEach(key -> values.put(key, referenceColumn(rewrite.source(), key)));
     rewrite
         .assignments()
         .forEach(
@@ -236,7 +251,9 @@ public final class UpdateStatements {
             });
 
     List<SelectItem> items =
-        Stream.concat(values.values().stream(), Stream.of(createSequenceCheck(definition, values)))
+        Stream.concat(
+                values.values().stream(),
+                Stream.of(createSequenceCheck(rewrite.source(), definition, values)))
             .<SelectItem>map(value -> new SelectItem.SingleColumn(value, null, "value"))
             .toList();
     QueryPlan plan =
@@ -244,7 +261,13 @@ public final class UpdateStatements {
             context,
             new Query(
                 new QueryBody.Select(
-                    false, items, rewrite.source(), rewrite.condition(), List.of(), null)));
+                    false,
+                    items,
+                    joinSource(rewrite),
+                    rewrite.condition(),
+                    List.of(),
+                    null,
+                    null)));
     List<PartitionVersion> readVersions =
         new PartitionSelector(context.getImage(), table).findReadVersions(plan.root());
     LoadRequest request =
@@ -259,14 +282,36 @@ public final class UpdateStatements {
     }
   }
 
+  private TableReference joinSource(Rewrite rewrite) {
+    return rewrite.joinedRelations().isEmpty()
+        ? rewrite.source()
+        : new TableReference.Join(
+            TableReference.JoinType.INNER,
+            rewrite.source(),
+            trees.buildCrossJoins(rewrite.joinedRelations()),
+            false,
+            List.of(),
+            null);
+  }
+
+  private static SqlExpression referenceColumn(
+      TableReference.NamedTable source, ColumnDefinition column) {
+    List<String> parts =
+        new ArrayList<>(source.alias() == null ? source.name() : List.of(source.alias()));
+    parts.add(column.getName());
+    return new SqlExpression.ColumnName(parts);
+  }
+
   /** Returns an expression that is TRUE for a row that nodes would ignore as outdated (R4). */
   private static SqlExpression createSequenceCheck(
-      TableDefinition table, Map<ColumnDefinition, SqlExpression> values) {
+      TableReference.NamedTable source,
+      TableDefinition table,
+      Map<ColumnDefinition, SqlExpression> values) {
     return Tables.findSequenceColumn(table)
         .filter(values::containsKey)
         .<SqlExpression>map(
             column -> {
-              SqlExpression oldValue = new SqlExpression.ColumnName(List.of(column.getName()));
+              SqlExpression oldValue = referenceColumn(source, column);
               SqlExpression hasOldValue = new SqlExpression.Call("=", oldValue, oldValue);
               return new SqlExpression.Call(
                   "coalesce",

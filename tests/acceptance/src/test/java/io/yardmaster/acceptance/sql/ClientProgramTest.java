@@ -66,14 +66,8 @@ class ClientProgramTest {
         CREATE VIEW first (text) AS SELECT note FROM second;
         """);
 
-    runClient(
-        dumpProgram,
-        database,
-        "",
-        "--skip-lock-tables",
-        "--skip-add-locks",
-        "--no-tablespaces",
-        "--result-file=" + dump);
+    runClient(dumpProgram, database, "", "--result-file=" + dump);
+
     runClient(program, copy, Files.readString(dump));
 
     assertThat(runClient(program, copy, "SELECT * FROM first")).isEqualTo("text\n/*! a */\n");
