@@ -55,6 +55,7 @@ public final class Budget {
     this.registry = registry;
     registerGauge("yardmaster.admission.used", usedAmount::get);
     registerGauge("yardmaster.admission.limit", () -> limit);
+    RejectedException.registerCounters(registry, name);
   }
 
   public long getLimit() {

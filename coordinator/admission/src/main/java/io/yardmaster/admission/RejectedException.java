@@ -1,5 +1,6 @@
 package io.yardmaster.admission;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -46,14 +47,23 @@ public final class RejectedException extends YardmasterException {
   }
 
   static void countRejection(MeterRegistry registry, String resource, Reason reason) {
-    registry
-        .counter(
-            "yardmaster.admission.rejections",
-            "resource",
-            resource,
-            "reason",
-            Budget.formatName(reason))
-        .increment();
+    getCounter(registry, resource, reason).increment();
+  }
+
+  /** Prometheus sees no increase in the first sample of a counter, so each must start at 0. */
+  static void registerCounters(MeterRegistry registry, String resource) {
+    for (Reason reason : Reason.values()) {
+      getCounter(registry, resource, reason);
+    }
+  }
+
+  private static Counter getCounter(MeterRegistry registry, String resource, Reason reason) {
+    return registry.counter(
+        "yardmaster.admission.rejections",
+        "resource",
+        resource,
+        "reason",
+        Budget.formatName(reason));
   }
 
   /** Returns whether {@code budget}, or its queue, rejected the request. */
