@@ -11,8 +11,8 @@ checker.
 tests/acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The script's header lists the ten parts and what they need. All passed on `401090c`, in
-[one run](#run-of-the-fourth-check).
+The script's header lists the thirteen parts and what they need. The [fifth check](#runs-of-the-fifth-check) is the
+latest.
 
 ## Pages and their checks
 
@@ -35,12 +35,14 @@ A name in code font is a part. Reference pages are sampled: not every sentence h
 | operations | Adding, decommissioning, dropping, moving the master and draining (`three-voters`, `five-voters`, `answers`). Listings and refused removals (`statements`). `KILL` and relief of full disks (`refusals`). | Racks, the balance of 5% and 10%, `drain_timeout`, exit statuses |
 | performance | Nothing. | Every figure |
 | queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, the start rate of exports, concurrent large sorts, memory limits and cancellation (`refusals`). | Shuffles of large inputs, hedging rates, fairness between users, the 6 s of retries for memory, TPC-H |
-| recovery | All journals are lost under load, and restored from an older manifest (`answers`). | Most rows of "What is kept and what is lost"; adding a later partition |
+| recovery | All journals are lost under load, and restored from an older manifest (`answers`), also before and after a cut-over is final, with pre-commits of both kinds (`finalization`). | Most rows of "What is kept and what is lost"; adding a later partition |
+| result-cache | Maintained answers on all key models under faults (`cached-answers`); counters (`statements`). | Eviction, time windows, large partitions, and that a peer's entry is copied |
 | security | TLS on the client and peer ports, wrong secrets and certificates, password forms, host patterns, roles, login throttling, both logs, and no clear password in any file (`security`). Privileges (`answers`). | The refusal to start on other addresses than loopback; a wrong storage token; that the cluster secret is never sent; the hash parameters |
 | settings | The page equals the command's output; unknown and invalid values are refused (`commands`). | The effect of most settings |
 | simulator | Eight seeds pass, and a seed repeats its trace exactly (`commands`). | Its models and rules |
 | sql, tables | About 100 statements in `statements.txt`, and `SHOW CREATE TABLE` (`statements`). Random queries, conversions and DDL races (`answers`). Key models under faults (`three-voters`). | Most functions and limits; the expiry of dynamic partitions |
 | storage-node | Recovery after kills, the exit on a failed write, and quotas (`three-voters`, `five-voters`, `refusals`). The lock, a damaged checkpoint and invalid settings (`commands`). | Damaged data blocks; its limits |
+| limits, upgrading, connectors | Nothing, except the limits that other rows name. | Feature level 1 and mixed releases, which only the project's `RollingUpgradeTest` covers |
 
 Also not checked: real power loss (the check writes the torn record), `ENOSPC` (a full disk is a file
 size limit or a quota), large tables or clusters, and every figure about speed.
@@ -58,6 +60,10 @@ size limit or a quota), large tables or clusters, and every figure about speed.
 | No update is lost | Two clients increment a pair of counters, which stay equal and within the acknowledged and the attempted count. |
 | Two-phase commit | Rows are invisible before the commit and after an abort. Of a racing commit and abort, only one succeeds. A pre-commit can be committed after up to 15 s of faults. |
 | Caches are never stale or wrong | Random queries with varying literals equal SQLite's answers across INSERT, DELETE, UPDATE, TRUNCATE, RECOVER, column changes, renames, swaps and ALTER VIEW. |
+| A maintained answer equals a scan | Eleven senders use every kind of write under 16 faults. Each answer equals SQLite's at a step between its sender's last visible write and the last one sent. |
+| A replacement is atomic, and loses no load | One of them rewrites a table by `INSERT OVERWRITE` and `REPLACE PARTITION` while another loads into it. Error 1213 changes nothing. |
+| Pre-commits outlive disks | A journaled one commits after all six disks were emptied in turn, and a staged one with one copy left. With no copy, the commit fails and the label can be reused. Decommissioning waits. |
+| Going back works until the cut-over is final | Until then an export has version 1, no tablet counter and no journaled rows. The independent coordinator reads and loads partitions that Yardmaster created. |
 | DDL and grants apply at once everywhere | A load goes to a follower that was paused during the statement. Loads race with TRUNCATE, DELETE, DROP with RECOVER, and swaps. |
 | Recovery keeps acknowledged loads | All three journals are destroyed under load, and restored from an older manifest as the guide says. |
 | Input is stored exactly or rejected | Odd spellings for 19 column types, in three CSV and two JSON forms and split at random bytes, equal Python's values. |
@@ -65,6 +71,83 @@ size limit or a quota), large tables or clusters, and every figure about speed.
 | A coordinator drains | A streaming load succeeds across SIGTERM and `DROP FOLLOWER`. After a refused removal, the coordinator serves again. |
 | Query overload is refused | Each query of 300 connections gets the right answer or error 1041. |
 | Privileges, limits, error numbers, RECOVER | 148 assertions from the guides' sentences. |
+
+## Runs of the fifth check
+
+It covers the changes since release 0.1.0, and adds the parts `cached-answers`, `disks` and `finalization`. Other work
+shared the 8-core VM, at load averages of up to 68. A commit names the production code.
+
+| Commit | Part | Seconds | Counts | Result |
+|---|---|---|---|---|
+| `6ef08e3` | `three-voters` | 276 | 35 faults, 7,205 load attempts, 3,066 keyed writes, 9,524 answers | **Failed** by an outdated expectation (a). The corrected checker finds nothing in the same history. |
+| `c1c6fdb` | `cached-answers` | 93 | 8,943 assertions, 2,253 writes, 48 replacements and 23 refused ones | Passed |
+| `c1c6fdb` | `finalization` | 78 | 51 assertions, 206 loads | **Failed** by finding 2 |
+| `c1c6fdb` | `disks` | 80 | 46 assertions, 620 loads | Passed |
+| `bb95372` | `export` | 111 | 2 adoptions of version 2, 4,952 load attempts, 1,220 keyed writes, 1,898 answers | Passed |
+| `bb95372` | `cut-over` | 88 | 56 assertions, 531 loads | Passed |
+| `bb95372` | `refusals` | 108 | 66 assertions, 793 loads | **Failed** by (b) |
+| `bb95372` | `statements` | 20 | 173 assertions, 113 loads | Passed |
+| `0c08d5a` | `five-voters` | 278 | 29 faults, 4,916 load attempts, 2,289 keyed writes, 15,629 answers | Passed |
+| `0c08d5a` | `answers` | 165 | 9,750 queries, 94,407 values, 3,332 racing loads; recovery kept all 459 loads | **Failed** by (c), in 6 values |
+| `4e2914a` | `three-voters` | 201 | 35 faults, 7,311 load attempts, 3,317 keyed writes, 14,112 answers; all 15 corruptions reported | Passed |
+| `4e2914a` | `cached-answers` | 95 | 10,709 assertions, 52 replacements | Passed |
+| `4e2914a` | `finalization` | 66 | 53 assertions, 205 loads | Passed |
+| `4e2914a` | `disks` | 60 | 46 assertions, 518 loads | Passed |
+| `4e2914a` | `refusals` | 101 | 66 assertions, 615 loads | Passed |
+| `4e2914a` | `monitoring` | 170 | 74 assertions, 910 loads | **Failed** by finding 5 |
+| `4e2914a` | `security` | 44 | 70 assertions, 315 loads | Passed |
+| `b1d94a2` | `cached-answers` | 78 | 21,749 assertions, 55 replacements | Passed |
+| `b1d94a2` | `statements` | 13 | 173 assertions, 80 loads | Passed |
+
+The new parts have not run against a build with a deliberate defect. In the first `cached-answers`, 6,902 answers differed
+from the one before the last visible write, so a cache that lags by one write would fail. Its coordinators counted 11,100 hits
+and 11,416 advances since their last restart.
+
+`commands` **did not run**, and the other parts did not all run on one commit.
+
+The project's long fault tests ran too, and none failed:
+
+| Commit | Tests |
+|---|---|
+| `6ef08e3` | `JournalScenariosTest`, and the 100,000 loads of `LoadScenariosTest`. The run was then stopped: at full scale the rest needs 20 minutes of fixed waits and 100 nodes. |
+| `c1c6fdb` | `RollingUpgradeTest` from 0.1.0, `ShortScenariosTest`, and with `yardmaster.scale=0.1` `RepairScenariosTest` and three more of `LoadScenariosTest`: 17 tests. `storesMillionsOfLabelsInFixedHeapAndRestarts` **did not run**. |
+| `0c08d5a` | `RandomFaultTest`, five seeds |
+
+### Findings of the fifth check
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | **Recovery recycled acknowledged loads without a finding.** An export lists a temporary partition as dropped. If it was installed afterwards, recovery brought the replaced partition back, and left the new one with all later loads in the recycle bin, to be purged. A nightly backup during a nightly `INSERT OVERWRITE` suffices. A later `RECOVER` had the same effect. It was found by reading the encoder. | Fixed in `4ecc98b`: `RISK RESTORED_PARTITION` stops the recovery. The nodes cannot tell whether a partition was installed, so the operator decides, as for `UNKNOWN_PARTITION`. The reviewer wrote this fix. |
+| 2 | `SHOW FRONTENDS` lacked the documented column `CutOverFinal`. | Fixed in `8151302` |
+| 3 | The guides called `INSERT OVERWRITE` unsupported, and said that nothing spills. The check of replacements therefore follows the commit's message and tests. | Documented in `517f9fe` |
+| 4 | `LABEL_EXISTS` also advises `CLEAN LABEL` for a pre-committed label, which that statement does not release. | Open. The message names the state, and its other advice works. |
+| 5 | `yardmaster_admission_rejections_total` was absent until the first rejection, so `increase()` missed the first burst. | Fixed in `4c094f2`, by the reviewer |
+
+### Changed expectations
+
+The reviewer made these changes, and nobody has reviewed them.
+
+| | Behavior | The check now requires |
+|---|---|---|
+| a | A label of another table fails with `LABEL_EXISTS`. | An earlier attempt on the named table that was not refused. `FINISHED` for another table is a violation. Both rules have a corruption of the history. |
+| b | Sorts spill instead of restarting or failing. | Right answers, spilled bytes, and error 1037 beyond `query_max_spill_bytes`. **Restarts for memory are no longer checked.** |
+| c | A `DATE` takes midnight with an offset. | The date after the conversion |
+| d | A result is cached from its second run, and advances. | No scan after a load |
+| e | Manifest version 2 and `INSERT OVERWRITE` exist. | The refusal of version 3, and of an overwrite with a label |
+
+### Review of the project's tests since 0.1.0
+
+| Change | Verdict |
+|---|---|
+| `SafetyChecker`, publishes with tablet counters | **Weaker.** Any version passed for a partition id that the image lacked, also for an id that never existed. It now compares with the versions recorded at the commit; the simulator's 86 tests pass. |
+| `SafetyChecker`, an empty write after a discard | Wider than needed: it exempts all tablets of the transaction, not only those without a copy. No test loses by it, since the two that discard have one tablet and count its rows. |
+| `NodeEvidence`, staged rowsets from `GetReplicas` | As strict: it is still the registered process's own reply, and corrupt replicas do not count. |
+| `ShortScenariosTest`, the refused DROP and the larger load | Stricter and as strict. But the DROP and restart tests kept their small loads, which are now journaled, so **both had lost the staged case**. It is back in both. |
+| `LostRowsTest`, `ConsistencyCheckTest`, `ReplicaAuditTest`, `ScriptedFixture` | As strict: the same assertions, on loads that are kept staged. |
+| `FlinkConnectorTest` | Eight writers need the wait for a gap to close; losses and duplicates still fail. Slightly weaker for the test with one writer, where a transient gap now passes. Not changed. |
+| `GroupRateLimitTest`, `UngroupedRateLimitTest` | **Weaker, and [disclosed](version-rate-limiter.md):** two rowset bounds rose from 200 to 250, and the refused burst from 300 to 800 loads. Three other bounds fell from 800 or 950 to 250 or 400. |
+| `LoadServiceTest` lost its test of many tables on slow nodes | Weaker: `VersionRateLimiterTest` covers the successor's delay alone, without loads that share transactions. |
+| `JournalChecker`, `LostJournalTest` with tablet counters | As strict. Majorities are required of written tablets only, and a new rule requires that the commit lists them all. |
 
 ## Run of the fourth check
 
