@@ -71,12 +71,14 @@ class PrivilegeTest {
       ALTER SYSTEM ADD FOLLOWER 'unused'
       ALTER SYSTEM TRANSFER MASTER TO 'unused'
       ALTER SYSTEM SET FEATURE LEVEL 2
-      ALTER SYSTEM FINALIZE CUTOVER
       ADMIN REPAIR TABLE open
       ADMIN DISCARD LOST ROWS OF TRANSACTION 1
       ADMIN CHECK TABLE open
       SHOW TABLES FROM other
       SHOW TABLE STATUS FROM other
+      SHOW ALTER TABLE COLUMN FROM other
+      SHOW DYNAMIC PARTITION TABLES FROM other
+      ALTER SYSTEM FINALIZE CUTOVER
       SHOW COLUMNS FROM secret
       SHOW INDEX FROM secret
       SHOW CREATE TABLE secret
@@ -105,10 +107,11 @@ class PrivilegeTest {
           "SET TRANSACTION READ WRITE",
           "BEGIN",
           "COMMIT",
+          "SYNC",
+          "SHOW STREAM LOAD",
           "SHOW DATABASES",
           "SHOW VARIABLES",
           "SHOW PROCESSLIST",
-          "SHOW STREAM LOAD",
           "SHOW ENGINES");
 
   private final TestDatabase database = TestDatabase.create();
