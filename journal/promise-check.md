@@ -98,6 +98,11 @@ shared the 8-core VM, at load averages of up to 68. A commit names the productio
 | `4e2914a` | `security` | 44 | 70 assertions, 315 loads | Passed |
 | `b1d94a2` | `cached-answers` | 78 | 21,749 assertions, 55 replacements | Passed |
 | `b1d94a2` | `statements` | 13 | 173 assertions, 80 loads | Passed |
+| `b1d94a2` | `answers` | 146 | 8,220 queries, 94,407 values, 3,426 racing loads; recovery kept all 466 loads | Passed |
+| `4c094f2` | `monitoring` | 175 | 74 assertions, 975 loads | Passed |
+| `4c094f2` | `cached-answers` | 83 | 11,763 assertions, 52 replacements | Passed |
+| `4c094f2` | `statements` | 13 | 173 assertions, 78 loads | **Failed** by (f) |
+| `ba146db` | `statements` | 13 | 173 assertions | Passed |
 
 The new parts have not run against a build with a deliberate defect. In the first `cached-answers`, 6,902 answers differed
 from the one before the last visible write, so a cache that lags by one write would fail. Its coordinators counted 11,100 hits
@@ -134,6 +139,7 @@ The reviewer made these changes, and nobody has reviewed them.
 | c | A `DATE` takes midnight with an offset. | The date after the conversion |
 | d | A result is cached from its second run, and advances. | No scan after a load |
 | e | Manifest version 2 and `INSERT OVERWRITE` exist. | The refusal of version 3, and of an overwrite with a label |
+| f | `rand()` exists. | A value from 0 to below 1 |
 
 ### Review of the project's tests since 0.1.0
 
