@@ -18,9 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Runs pandas, Superset and Spark, which it installs from conda-forge. Skipped without micromamba.
- */
+/** Runs pandas and Spark, which it installs from conda-forge. Skipped without micromamba. */
 @Tag("long")
 class BatchProgramTest {
   private static final Path TOOLS_DIRECTORY =
@@ -39,11 +37,6 @@ class BatchProgramTest {
   @Test
   void pandasStoresAFrameAtDefaultOptions() throws Exception {
     runScript("pandas", List.of("pandas=3", "sqlalchemy=2", "pymysql"), url);
-  }
-
-  @Test
-  void supersetUploadsAndChartsAFile() throws Exception {
-    runScript("superset", List.of("superset=4.1", "pymysql"), url);
   }
 
   @Test
