@@ -1,0 +1,114 @@
+package io.yardmaster.acceptance.cache;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import io.yardmaster.cli.cluster.Member;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+
+/** Compares each coordinator's answer with that of a session which bypasses the cache. */
+final class AnswerComparer implements AutoCloseable {
+  /** EXPLAIN ANALYZE precedes the comparisons of one in this many queries. */
+  private static final int SAMPLE_INTERVAL = 11;
+
+  private static final Pattern OTHER_SOURCE =
+      Pattern.compile("cache=incremental[^\\n]*(scanned|built|singleVersion)Partitions=");
+
+  /** The totals of all comparers. */
+  static final class Counters {
+    final LongAdder comparisons = new LongAdder();
+    final LongAdder nonEmptyComparisons = new LongAdder();
+    final LongAdder samples = new LongAdder();
+    final LongAdder maintainedSamples = new LongAdder();
+  }
+
+  private final Counters counters;
+  private final Connection scanSession;
+  private final List<Connection> cachedSessions = new ArrayList<>();
+
+  AnswerComparer(List<Member> coordinators, int scanIndex, String timeZone, Counters counters)
+      throws SQLException {
+    this.counters = counters;
+    scanSession = openSession(coordinators.get(scanIndex), timeZone, /* usesCache= */ false);
+    for (Member coordinator : coordinators) {
+      cachedSessions.add(openSession(coordinator, timeZone, /* usesCache= */ true));
+    }
+  }
+
+  /** Requires that no write is in progress. */
+  void compareAnswers(List<String> queries) {
+    for (int index = 0; index < queries.size(); index++) {
+      String sql = queries.get(index);
+      Multiset<String> expected = readRows(scanSession, sql);
+      for (Connection session : cachedSessions) {
+        if (index % SAMPLE_INTERVAL == SAMPLE_INTERVAL / 2) {
+          sampleSource(session, sql);
+        }
+        Multiset<String> actual = readRows(session, sql);
+        if (!actual.equals(expected)) {
+          fail(
+              "The cached answer differs from a scan: sql=%s, missingRows=%s, unexpectedRows=%s",
+              sql, Multisets.difference(expected, actual), Multisets.difference(actual, expected));
+        }
+        counters.comparisons.increment();
+        counters.nonEmptyComparisons.add(expected.isEmpty() ? 0 : 1);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    scanSession.close();
+    for (Connection session : cachedSessions) {
+      session.close();
+    }
+  }
+
+  private void sampleSource(Connection session, String sql) {
+    String plan = String.join("\n", readRows(session, "EXPLAIN ANALYZE " + sql));
+    counters.samples.increment();
+    if (plan.contains("maintainedPartitions=") && !OTHER_SOURCE.matcher(plan).find()) {
+      counters.maintainedSamples.increment();
+    }
+  }
+
+  private static Connection openSession(Member coordinator, String timeZone, boolean usesCache)
+      throws SQLException {
+    Connection session = coordinator.client().openConnection();
+    try (Statement statement = session.createStatement()) {
+      statement.execute(
+          "SET time_zone = '%s', enable_result_cache = %s".formatted(timeZone, usesCache));
+    }
+    return session;
+  }
+
+  private static Multiset<String> readRows(Connection session, String sql) {
+    try (Statement statement = session.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      Multiset<String> rows = HashMultiset.create();
+      int columnCount = result.getMetaData().getColumnCount();
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= columnCount; column++) {
+          // -0 and 0 tie in a sort or an extremum, so a scan may return either.
+          String value = result.getString(column);
+          row.add("-0".equals(value) || "-0.0".equals(value) ? value.substring(1) : value);
+        }
+        rows.add(row.toString());
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw new AssertionError("Cannot execute sql=" + sql + ": " + e.getMessage(), e);
+    }
+  }
+}

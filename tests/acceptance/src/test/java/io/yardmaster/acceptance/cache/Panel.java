@@ -1,0 +1,78 @@
+package io.yardmaster.acceptance.cache;
+
+import static io.yardmaster.acceptance.cache.ValueColumn.chooseAlternative;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/**
+ * A generated query whose rows the table's contents determine. In {@code template}, {@code ?hub}
+ * stands for a literal of that {@link ValueColumn}.
+ */
+record Panel(String template) {
+  private static final Pattern NONTERMINAL = Pattern.compile("\\{(\\w+)}");
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\?([a-z]+)");
+
+  /** Top rows sort by every output, and the key of MIN_BY determines its value, so no tie shows. */
+  private static final ImmutableMap<String, String> GRAMMAR =
+      ImmutableMap.copyOf(
+          Splitter.on('\n')
+              .omitEmptyStrings()
+              .withKeyValueSeparator(" := ")
+              .split(
+                  """
+                  query := {grouped}|{grouped}|{grouped}|{top}|{top}|{joined}|SELECT {measures} FROM {input}
+                  input := #table t WHERE {filter}|#table t WHERE {filter} AND {filter}|#table t WHERE {window}|#table t WHERE {window} AND {filter}
+                  grouped := SELECT {group}, {measures} FROM {input} GROUP BY 1\
+                  |SELECT {group}, {group}, {measure} FROM {input} GROUP BY 1, 2\
+                  |SELECT {group}, {measures} FROM {input} GROUP BY 1 HAVING count(*) > ?hub\
+                  |SELECT id, sum(weight), {measure} FROM {input} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5\
+                  |SELECT hub, {measure} FROM {input} GROUP BY hub WITH ROLLUP\
+                  |SELECT DISTINCT {group} FROM {input}
+                  top := SELECT {column}, {column}, id FROM {input} ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
+                  |SELECT seen, {column} FROM #table t WHERE seen {operator} '?seen' AND {filter} ORDER BY 1 {direction}, 2 LIMIT {limit}
+                  joined := SELECT region, {measures} FROM #table t {join} #regions r ON hub = hub_id WHERE {filter} GROUP BY 1\
+                  |SELECT {measures} FROM {input} AND hub {in} (SELECT hub_id FROM #regions WHERE region > 0)
+                  join := JOIN|LEFT JOIN
+                  in := IN|NOT IN
+                  limit := 1|5|20|3 OFFSET 4
+                  direction := ASC|DESC|ASC NULLS LAST|DESC NULLS FIRST
+                  column := hub|weight|price|ratio|status|seen|epoch|stops|ts
+                  number := hub|weight|price|stops|weight * hub|if(status = 'open', price, NULL)
+                  group := hub|status|stops|ratio|lower(status)|hour(seen)|weight > 0|unix_timestamp(ts) DIV 1800|hour(from_unixtime(epoch))
+                  measures := {measure}|{measure}, {measure}|count(*), {measure}, {measure}
+                  measure := count(*)|count({column})|sum({number})|sum({number})|avg({number})|min({column})|max({column})\
+                  |count(DISTINCT {column})|{rare}
+                  rare := sum(ratio)|sum(DISTINCT hub)|min_by(nullif(weight % 3, 0), weight)|max_by(minute(seen), seen)|count(DISTINCT hub, status)
+                  operator := <|<=|>|>=
+                  filter := hub = ?hub|hub {in} (?hub, ?hub)|stops IN (?stops, NULL)|status = '?status'|status {operator} '?status'\
+                  |weight {operator} ?weight|price {operator} ?price|ratio {operator} ?ratio|ratio = ?ratio|hub {operator} ?ratio\
+                  |(hub = ?hub OR status <> '?status')|{column} IS NOT NULL|stops <=> ?stops|id IN (?hub, 7)|coalesce(stops, hub) = ?hub
+                  window := ts {operator} '?seen'|seen {operator} '?seen'|ts BETWEEN '?seen' AND '?seen' + INTERVAL 1 HOUR\
+                  |seen > '?seen' - INTERVAL 1 HOUR AND seen < '?seen'|epoch >= ?epoch - 3600 AND epoch <= ?epoch|unix_timestamp(seen) > ?epoch
+                  """));
+
+  static Panel generate(GeneratedTable table, RandomGenerator random) {
+    return new Panel(
+        expandRule("query", random)
+            .replace("#table", table.getQualifiedName())
+            .replace("#regions", GeneratedTable.DATABASE + ".regions"));
+  }
+
+  String generateSql(RandomGenerator random) {
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(
+            match -> ValueColumn.valueOf(Ascii.toUpperCase(match.group(1))).generateValue(random));
+  }
+
+  private static String expandRule(String name, RandomGenerator random) {
+    return NONTERMINAL
+        .matcher(chooseAlternative(random, requireNonNull(GRAMMAR.get(name), name)))
+        .replaceAll(match -> expandRule(match.group(1), random));
+  }
+}
