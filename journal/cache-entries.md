@@ -31,10 +31,16 @@ One 32-core VM, one run each, without a violation or an undecided answer. Releas
 | G13, 50 s (aee8ae6) | 5.4 / never | 3.8 / 21 | 11 / 149 | 18 / 66 | 3.5, 8.8 |
 | G13, 75 s, while the host took 11% of the CPU (aa3ca47) | 18 / 193 | 14 / 147 | 36 / 687 | 92 / 539 | 4.7, 12.3 |
 | G13, 75 s (6ef08e3) | 4.2 / 38 | 3.4 / 22 | 12 / 176 | 17 / 57 | 3.4, 9.2 |
+| G13, 600 s, seed 911 (c8dbd57) | 8 / 101 | 7 / 61 | 25 / 347 | 38 / 269 | 4.4, 12.2 |
 | G14, 5,000 panels a second, 15 s (6ef08e3); 20,000 was not run | 3.3 / 23 | | | 22 / 97 | 9.8, 5.4 |
 
 The aee8ae6 runs had two concurrent builds of 12 fragments, about what the default allows now. All entries of G12 took 15 MB. G13 fills the
 cache within three minutes, with about 23,000 entries. In its profile, builds took 18% of a coordinator's samples, advances 10% and answers 10%.
+
+**Ten minutes miss G13, which 75 s had met.** The median load took 57, 28, 33, 29, 31, 31, 37, 37, 52 and 49 ms in its ten minutes. The rate
+limiter delayed nothing, rebalancing copied nothing, and the first coordinator's heap was level. The hit rate was only 0.81, and the nodes used three cores more
+than in the short run. Two samples showed 3% and 14% of I/O wait, the second near the end, with the disk 90% full. So the suspects are scans
+after evictions and the one disk that 303 processes share. The seed and the host differed too, and there is no profile.
 
 ## Wrong guesses
 

@@ -91,3 +91,15 @@ has tablet counters, the rate limiter and the incremental cache, which probably 
 
 On 6 nodes and an 8-core VM with a load average of 13 to 50, after 9 s of warm-up, the new build was *slower*: p50 137, 56 and 37
 against 80, 26 and 21, and stalls after killing the master of 1,095, 646 and 196 against 201, 252 and 179. We did not find the cause.
+
+## Three alternating runs
+
+c1c6fdb against 0.1.0 on `customer`, seed 907, with 45 s of warm-up and windows of 24 s. Cells are p50 / p99 in ms.
+
+| Build | vCPU seconds waited for the host | 4,000 a minute | 20,000 a minute | Stall after a master kill |
+|---|---|---|---|---|
+| 0.1.0 | 386, 640, 9 | 45 / 362, 41 / 355, 26 / 97 | 171 / 893, 313 / 880, 121 / 372 | 527, 814, 625 |
+| c1c6fdb | 120, 1, 3 | 28 / 87, 20 / 63, 22 / 74 | 35 / 186, 29 / 115, 32 / 135 | 373, 291, 397 |
+
+The medians would meet G16 at 4,000 only because the release had the busy host twice. The quiet pair misses it there (0.85 and 0.76), and meets
+it at 20,000. The slower failover that a starved 8-core VM had suggested did not appear.
