@@ -79,3 +79,17 @@ their steady states**. At 200 a second, with a load average of 38 to 55, the ord
 
 Entries stay on every coordinator for other reasons: one table's panels can use all coordinators, the survivors of a failure are already
 warm, peers share builds anyway, and G13 is met without the threefold memory that owners would give.
+
+## The differential test
+
+`CacheDifferentialTest` scans each generated query once and compares it with the cached answer of three coordinators, between rounds of
+writes, DDL and faults.
+
+```sh
+bin/mvn verify -Plong -pl :acceptance -am -Dtest=CacheDifferentialTest -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+No run has reached its million comparisons. Seeds 1 and 2 were stopped after 48,000 and 84,000, without a difference, and with a killed master as
+their only fault. A form of 8,400 comparisons found no difference either, but failed the assertion that advanced entries serve most of them
+(0.46 and 0.49), because the first builds dominate so short a run. It is therefore not in CI. The test has not been run against a defective
+build; only the simulator's `DeltaDefectTest` has.
