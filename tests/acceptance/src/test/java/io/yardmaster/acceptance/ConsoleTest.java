@@ -219,6 +219,7 @@ class ConsoleTest {
             .setBinary(findExecutable("chromium"))
             .addArguments(
                 "--headless",
+                "--window-size=1280,2000",
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync");
