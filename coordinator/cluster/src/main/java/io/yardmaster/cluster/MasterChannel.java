@@ -1,6 +1,7 @@
 package io.yardmaster.cluster;
 
 import com.google.protobuf.MessageLite;
+import io.yardmaster.cluster.proto.OutcomeReply;
 import io.yardmaster.common.Backoff;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
@@ -8,6 +9,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
@@ -43,7 +46,32 @@ public final class MasterChannel implements LeadershipListener {
   /** Returns the master's answer, or fails with {@code OUTCOME_UNKNOWN} after {@code timeout}. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
-    Call<Q, R> call = new Call<>(method, request, attemptTimeout);
+    return startCall(new Call<>(method, request, attemptTimeout), timeout);
+  }
+
+  /**
+   * Like {@link #call}, for a record that the master can reject without journaling the rejection.
+   * That rules out no other attempt, so after a retry it fails with {@code OUTCOME_UNKNOWN} (S5).
+   */
+  CompletableFuture<Outcome> proposeRejectableRecord(
+      JournalRecord record, Duration attemptTimeout, Duration timeout) {
+    Call<JournalRecord, OutcomeReply> call =
+        new Call<>(MasterMethods.PROPOSE, record, attemptTimeout);
+    return startCall(call, timeout)
+        .thenApply(
+            reply -> {
+              if (!reply.getOutcome().getErrorCode().isEmpty() && call.attemptCount.get() > 1) {
+                throw new YardmasterException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The request was sent more than once and may still take effect; one attempt was rejected: "
+                        + reply.getOutcome().getErrorMessage());
+              }
+              return MasterMethods.requireAccepted(reply);
+            });
+  }
+
+  private <R extends MessageLite> CompletableFuture<R> startCall(
+      Call<?, R> call, Duration timeout) {
     pendingCalls.add(call);
     EventLoop.Cancellable timer =
         loop.schedule(

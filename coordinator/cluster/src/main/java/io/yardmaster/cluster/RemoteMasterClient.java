@@ -93,11 +93,14 @@ public final class RemoteMasterClient implements MasterClient {
 
   @Override
   public CompletableFuture<TransactionStatus> commitPrecommitted(long txnId, Duration timeout) {
-    return propose(
+    return channel
+        .proposeRejectableRecord(
             JournalRecord.newBuilder()
-                .setCommitPrecommitted(CommitPrecommitted.newBuilder().setTxnId(txnId)),
+                .setCommitPrecommitted(CommitPrecommitted.newBuilder().setTxnId(txnId))
+                .build(),
+            ATTEMPT_TIMEOUT,
             timeout)
-        .thenApply(reply -> reply.getOutcome().getTransaction());
+        .thenApply(Outcome::getTransaction);
   }
 
   @Override
