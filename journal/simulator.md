@@ -74,3 +74,16 @@ The run of 100,000 seeds preceded them. 8,000 new seeds then found two faults th
   takes at most half of it.
 
 With both fixed, seeds 200,001 to 209,000 had no violation at 1469349.
+
+## A rejection that another attempt overtook
+
+At ce2a571, with the result cache, tablet counters and journaled pre-commits, a seed costs about 0.5 CPU seconds. Seeds 100,001 to 180,000
+had one violation, which several thousand earlier seeds had missed.
+
+In seed 141,195 a second phase was sent again after 2 s, because the master's host was slow. The master checks for reachable copies before it
+journals the commit. One attempt found none and was rejected, and the other committed 2 ms later. So the client was told that its load stayed
+pre-committed, although the commit that it had asked for took effect. Every other outcome of a transaction is decided by replay, which is why
+resending had been safe.
+
+Journaling the rejection would not help, since the other attempt can follow it. A rejection after a retry is now an unknown outcome, and the client
+repeats the commit. That seed passes with the fix; the others were not run again.
