@@ -184,10 +184,14 @@ public final class CachedStage {
   }
 
   private boolean tryConsumeStates() {
-    return Iterables.all(partitions, partition -> partition.states != null)
-        && caller.tryConsumeStates(
-            Lists.transform(partitions, PartitionRead::getLookup),
-            Lists.transform(partitions, PartitionRead::getViewStates));
+    try {
+      return Iterables.all(partitions, partition -> partition.states != null)
+          && caller.tryConsumeStates(
+              Lists.transform(partitions, PartitionRead::getLookup),
+              Lists.transform(partitions, PartitionRead::getViewStates));
+    } catch (EngineException _) {
+      return false; // A sum may overflow only in the order in which the states add it up.
+    }
   }
 
   /** Adds the answer of the partition's maintained views, or else discards its read. */

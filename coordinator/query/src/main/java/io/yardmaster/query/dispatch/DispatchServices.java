@@ -14,5 +14,7 @@ record DispatchServices(
     ReplicaSelector selector,
     HedgePolicy hedgePolicy,
     Counter fragmentCounter,
+    Counter nodeSecondsCounter,
+    Counter scannedRowCounter,
     Counter retryCounter,
     Counter hedgeCounter) {}

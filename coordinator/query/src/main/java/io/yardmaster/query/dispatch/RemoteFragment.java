@@ -9,6 +9,7 @@ import io.yardmaster.protocol.CancelQueryRequest;
 import io.yardmaster.protocol.ExecuteFragmentRequest;
 import io.yardmaster.protocol.FetchPageRequest;
 import io.yardmaster.protocol.GetCountersRequest;
+import io.yardmaster.protocol.OperatorStatistics;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Page;
 import io.yardmaster.protocol.Plan;
@@ -195,6 +196,10 @@ final class RemoteFragment {
       Page page = FragmentPages.getBody(reply).getPage();
       running = !page.getLast();
       awaitingReply = false;
+      for (OperatorStatistics statistics : page.getStatisticsList()) {
+        services.nodeSecondsCounter().increment(statistics.getElapsedNanos() / 1e9);
+        services.scannedRowCounter().increment((double) statistics.getScannedRowCount());
+      }
       pageHandler.accept(page);
     }
   }

@@ -37,6 +37,8 @@ public final class StageDispatcher {
             new ReplicaSelector(responsiveness, random),
             new HedgePolicy(),
             meterRegistry.counter("yardmaster.query.fragments"),
+            meterRegistry.counter("yardmaster.query.fragment.seconds"),
+            meterRegistry.counter("yardmaster.query.scan.rows"),
             meterRegistry.counter("yardmaster.query.scan.retries"),
             meterRegistry.counter("yardmaster.query.scan.hedges"));
     shuffleWidth = settings.get(QuerySettings.SHUFFLE_WIDTH);

@@ -39,6 +39,7 @@ final class BuildPolicy {
 
   private final EntryStore store;
   private final EventLoop clock;
+  private final CacheMetrics metrics;
 
   /** A view gets entries only once it recurs, so a query that never does costs one record here. */
   private final Map<TableView, SizeSample> history =
@@ -48,9 +49,10 @@ final class BuildPolicy {
           .<TableView, SizeSample>build()
           .asMap();
 
-  BuildPolicy(EntryStore store, EventLoop clock) {
+  BuildPolicy(EntryStore store, EntryServices services) {
     this.store = store;
-    this.clock = clock;
+    this.clock = services.clock();
+    this.metrics = services.metrics();
   }
 
   /**
@@ -68,6 +70,9 @@ final class BuildPolicy {
       for (EntryDefinition definition : candidates.get(index)) {
         decision = Comparators.max(decision, recordMiss(definition, tablets, newFingerprints));
       }
+      if (index == 0 && candidates.getFirst().getFirst() instanceof MaintainedDefinition) {
+        metrics.recordMiss(findMissCause(candidates.getFirst(), tablets, decision), tablets);
+      }
       if (decision != Decision.REJECT) {
         return decision == Decision.BUILD ? OptionalInt.of(index) : OptionalInt.empty();
       }
@@ -80,6 +85,27 @@ final class BuildPolicy {
     history.put(
         new TableView(claim.definition.getFingerprint(), claim.tablets.partition().tableId()),
         new SizeSample(claim.tablets.estimateScanCost(), stateBytes));
+  }
+
+  private MissCause findMissCause(
+      List<EntryDefinition> candidate, PartitionTablets tablets, Decision decision) {
+    for (EntryDefinition definition : candidate) {
+      CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
+      if (entry == null) {
+        return MissCause.NEW_PLAN;
+      }
+      if (!entry.canServe(tablets.getVersion())) {
+        return switch (decision) {
+          case BUILD -> entry.getMissCause(tablets.getVersion());
+          case DEFER -> MissCause.NOT_WORTH_BUILD;
+          case REJECT ->
+              entry.getStatistics().isInBackoff(clock.nanoTime())
+                  ? MissCause.FAILED_BUILD
+                  : MissCause.NOT_WORTH_MEMORY;
+        };
+      }
+    }
+    return MissCause.BUILDING;
   }
 
   private Decision recordMiss(

@@ -8,6 +8,7 @@ import io.yardmaster.admission.Permit;
 import io.yardmaster.admission.RejectedException;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -72,6 +73,18 @@ final class BuildScheduler {
 
   /** Builds entries of one definition at the versions of {@code image}. */
   void startMaintainedBuilds(List<CacheEntry.Claim> claims, MetadataImage image) {
+    long startNanos = services.clock().nanoTime();
+    for (CacheEntry.Claim claim : claims) {
+      var _ =
+          claim
+              .getState()
+              .thenRun(
+                  () ->
+                      services
+                          .metrics()
+                          .buildTime
+                          .record(Duration.ofNanos(services.clock().nanoTime() - startNanos)));
+    }
     ViewScanner scanner = scannerFactory.apply(image);
     if (claims.getFirst().isReplacement || areCopiesDisabled) {
       // A peer's state may have the same depleted reserve or defect as the dropped one.
@@ -96,7 +109,7 @@ final class BuildScheduler {
   }
 
   ViewScan createScan(EntryDefinition definition, ViewScanner scanner) {
-    return new ViewScan(definition, scanner, store, services.memory(), buildExecutor);
+    return new ViewScan(definition, scanner, store, services, buildExecutor);
   }
 
   private void copyOrScan(
@@ -161,7 +174,7 @@ final class BuildScheduler {
   private CompletableFuture<Map<Long, EntryState>> scanEntries(
       List<CacheEntry.Claim> claims, ViewScanner scanner, Executor executor, long fragmentCount) {
     CompletableFuture<Map<Long, EntryState>> scan =
-        new ViewScan(claims.getFirst().definition, scanner, store, services.memory(), executor)
+        new ViewScan(claims.getFirst().definition, scanner, store, services, executor)
             .computeStates(claims.stream().map(claim -> claim.tablets).toList(), fragmentCount);
     // The query that owns the claims of a single version abandons them when it ends.
     var _ = claims.getFirst().getState().thenRun(() -> scan.cancel(false));

@@ -66,6 +66,7 @@ final class CacheEntry {
   private long reservedBytes;
   private boolean hasAdvanced;
   private boolean isClosed;
+  private MissCause dropCause = MissCause.FIRST_USE;
 
   CacheEntry(EntryKey key, EntryServices services) {
     this.key = key;
@@ -138,6 +139,14 @@ final class CacheEntry {
     return !versions.isEmpty() && reservedBytes == 0;
   }
 
+  /** Returns why a query at {@code version} finds no stored state. */
+  synchronized MissCause getMissCause(long version) {
+    if (versions.isEmpty()) {
+      return dropCause;
+    }
+    return canServe(version) ? MissCause.BUILDING : MissCause.OLDER_VERSION;
+  }
+
   /** Returns whether {@code version} follows from a stored state or a running build. */
   synchronized boolean canServe(long version) {
     return isMaintained() ? versions.floorKey(version) != null : versions.containsKey(version);
@@ -206,7 +215,7 @@ final class CacheEntry {
   synchronized void replaceDefinition(long version, MaintainedDefinition newDefinition) {
     if (canServe(version) && !isBuilding()) {
       replacement = newDefinition;
-      dropStates();
+      dropStates(MissCause.DEPLETED);
     }
   }
 
@@ -244,7 +253,8 @@ final class CacheEntry {
   }
 
   /** Running builds and advances still complete their futures, but store nothing. */
-  synchronized void dropStates() {
+  synchronized void dropStates(MissCause cause) {
+    dropCause = cause;
     versions.clear();
     memory.release();
     reservedBytes = 0;
@@ -258,7 +268,7 @@ final class CacheEntry {
   /** Drops the states, and refuses further claims. */
   synchronized void close() {
     isClosed = true;
-    dropStates();
+    dropStates(MissCause.EVICTED);
   }
 
   synchronized void dropSupersededStates(long nowNanos) {
@@ -319,7 +329,7 @@ final class CacheEntry {
     }
     versions.headMap(number, true).clear();
     if (versions.values().stream().noneMatch(later -> later.isStored)) {
-      dropStates();
+      dropStates(reservedBytes == 0 ? MissCause.FAILED_BUILD : MissCause.GAP);
     }
   }
 }

@@ -1,8 +1,16 @@
 package io.yardmaster.resultcache.store;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The counters of the result cache. Thread-safe. */
@@ -20,7 +28,11 @@ final class CacheMetrics {
   final Counter evictions;
   final Counter matchingVerifications;
   final Counter differingVerifications;
+  final Counter scannedRows;
+  final Counter mergedRows;
+  final Timer buildTime;
   private final MeterRegistry registry;
+  private final Map<MissCause, DistributionSummary> missCosts;
 
   CacheMetrics(MeterRegistry registry) {
     this.registry = registry;
@@ -35,6 +47,18 @@ final class CacheMetrics {
     evictions = registry.counter(PREFIX + "evictions");
     matchingVerifications = createCounter("verifications", "equal");
     differingVerifications = createCounter("verifications", "different");
+    missCosts =
+        Maps.toMap(
+            EnumSet.allOf(MissCause.class),
+            cause ->
+                registry.summary(PREFIX + "missed_rows", "cause", Ascii.toLowerCase(cause.name())));
+    scannedRows = createCounter("build_rows", "scanned");
+    mergedRows = createCounter("build_rows", "merged");
+    buildTime = registry.timer(PREFIX + "build_time");
+  }
+
+  void recordMiss(MissCause cause, PartitionTablets tablets) {
+    requireNonNull(missCosts.get(cause)).record((double) tablets.estimateScanCost());
   }
 
   void registerGauge(String name, Supplier<Number> value) {

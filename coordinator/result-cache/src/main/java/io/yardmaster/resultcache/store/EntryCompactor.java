@@ -46,7 +46,8 @@ final class EntryCompactor {
     try {
       entry.rewriteNewestState(compaction.mergeRuns());
     } catch (EngineException _) {
-      entry.dropStates(); // A sum overflows; whether a query fails is for its own scan to decide.
+      // A sum overflows; whether a query fails is for its own scan to decide.
+      entry.dropStates(MissCause.GAP);
 
     } finally {
       services.memory().release(workingBytes);

@@ -117,7 +117,7 @@ final class EntryStore {
         services.metrics().evictions.increment();
       }
       if (victim.entry().getReservedBytes() > CacheEntry.OVERHEAD_BYTES) {
-        victim.entry().dropStates();
+        victim.entry().dropStates(MissCause.EVICTED);
       } else {
         removeEntry(victim.entry());
       }

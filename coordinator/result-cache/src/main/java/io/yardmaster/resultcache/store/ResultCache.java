@@ -51,7 +51,7 @@ public final class ResultCache {
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);
     refresher = new EntryRefresher(store, services.clock());
-    policy = new BuildPolicy(store, services.clock());
+    policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services, store);
   }

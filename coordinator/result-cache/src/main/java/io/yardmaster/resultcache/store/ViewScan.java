@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
-import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.Reservation;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -42,6 +41,7 @@ final class ViewScan {
   private final EntryDefinition definition;
   private final ViewScanner scanner;
   private final EntryStore store;
+  private final CacheMetrics metrics;
   private final Executor executor;
   private final long maxBuilderBytes;
   private final CompletableFuture<Map<Long, EntryState>> result = new CompletableFuture<>();
@@ -57,16 +57,17 @@ final class ViewScan {
       EntryDefinition definition,
       ViewScanner scanner,
       EntryStore store,
-      Budget budget,
+      EntryServices services,
       Executor workers) {
     this.definition = definition;
     this.scanner = scanner;
     this.store = store;
     this.executor = MoreExecutors.newSequentialExecutor(workers);
-    this.memory = new Reservation(budget);
+    this.memory = new Reservation(services.memory());
+    this.metrics = services.metrics();
     this.maxBuilderBytes =
         Math.min(
-            budget.getLimit() / 3,
+            services.memory().getLimit() / 3,
             definition instanceof MaintainedDefinition ? Long.MAX_VALUE : MAX_SINGLE_VERSION_BYTES);
   }
 
@@ -97,7 +98,9 @@ final class ViewScan {
       releaseResources();
       result.complete(states);
     } else {
-      scan = scanner.startScan(definition, remainingSteps.remove());
+      List<PartitionTablets> step = remainingSteps.remove();
+      step.forEach(tablets -> metrics.scannedRows.increment((double) tablets.estimateScanCost()));
+      scan = scanner.startScan(definition, step);
       fetchRows(scan);
     }
   }
@@ -122,6 +125,7 @@ final class ViewScan {
     EntryDefinition.Builder builder = requireNonNull(builders.get(rows.partitionId()));
     long previousBytes = builder.getRetainedBytes();
     builder.addBatch(rows.rows());
+    metrics.mergedRows.increment(rows.rows().getRowCount());
     long byteCount = builder.getRetainedBytes();
     if (byteCount > maxBuilderBytes) {
       throw new OversizedStateException(rows.partitionId(), byteCount);
