@@ -4,7 +4,7 @@ import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
-import io.yardmaster.resultcache.view.DistinctCounter;
+import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import java.util.Iterator;
@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the final aggregate above a stage take its result from cached states. A COUNT DISTINCT then
- * merges their sorted values, instead of hashing a row for each value of each partition.
+ * Lets the final aggregate above a stage take its result from cached states, instead of hashing a
+ * row for each group, DISTINCT value and partition.
  */
 final class StateMerge {
   private final LogicalPlan.Aggregate merge;
@@ -26,7 +26,7 @@ final class StateMerge {
 
   /** Called while the stage opens, with the states of all its partitions. */
   boolean tryMergeStates(List<ViewLookup> lookups, List<List<ViewState>> states) {
-    Batch rows = DistinctCounter.tryMerge(merge, lookups, states);
+    Batch rows = StateAggregator.tryMerge(merge, lookups, states);
     if (rows != null) {
       result = Stream.of(rows).filter(batch -> batch.getRowCount() > 0).iterator();
     }

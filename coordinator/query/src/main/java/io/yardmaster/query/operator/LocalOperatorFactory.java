@@ -116,8 +116,13 @@ public final class LocalOperatorFactory {
 
   private Operator createSort(LogicalPlan.Sort sort, Operator input, MemoryReservation memory) {
     long limit = sort.limit().orElse(LimitOperator.NO_LIMIT);
-    if (sort.keys().isEmpty() || LongMath.saturatedAdd(sort.offset(), limit) <= MAX_TOP_ROW_COUNT) {
+    if (sort.keys().isEmpty() || limit == 0) {
       return OperatorFactory.createSort(PlanNodes.encodeSort(sort), input, memory);
+    }
+    long topRowCount = LongMath.saturatedAdd(sort.offset(), limit);
+    if (topRowCount <= MAX_TOP_ROW_COUNT) {
+      Operator candidates = new TopRowsFilter(input, sort.keys(), (int) topRowCount);
+      return OperatorFactory.createSort(PlanNodes.encodeSort(sort), candidates, memory);
     }
     Workspace workspace = createWorkspace(memory);
     List<DataType> types = input.getTypes();

@@ -20,7 +20,7 @@ import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.resultcache.view.Answer;
-import io.yardmaster.resultcache.view.DistinctCounter;
+import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import java.lang.management.ManagementFactory;
@@ -93,7 +93,7 @@ class ViewBenchmarkTest {
 
     double analysisMicros = measureRepetitions(_ -> deriveLookup(plan));
     double baseMicros = measureAnswer(lookup);
-    double weekMicros = measureWeek(plan, lookup, !Boolean.getBoolean("hashDistinctValues"));
+    double weekMicros = measureWeek(plan, lookup, !Boolean.getBoolean("hashAnswers"));
     DoubleSummaryStatistics loadMicros = measureLoads();
     double advancedMicros = measureAnswer(lookup);
 
@@ -160,19 +160,17 @@ class ViewBenchmarkTest {
   }
 
   /** Measures the answers of a week, together with the operator above their stage. */
-  private double measureWeek(PhysicalPlan plan, ViewLookup lookup, boolean usesDistinctCounter) {
+  private double measureWeek(PhysicalPlan plan, ViewLookup lookup, boolean mergesStates) {
     if (!(plan.getInputs().getFirst() instanceof PhysicalPlan.Gather gather)) {
-      return measureWeek(plan.getInputs().getFirst(), lookup, usesDistinctCounter);
+      return measureWeek(plan.getInputs().getFirst(), lookup, mergesStates);
     }
     LogicalPlan consumer = ((PhysicalPlan.Operation) plan).operator();
     List<List<ViewState>> week = Collections.nCopies(7, views.findStates(lookup));
-    if (usesDistinctCounter
-        && consumer instanceof LogicalPlan.Aggregate merge
-        && merge.calls().getFirst().distinct()) {
+    if (mergesStates && consumer instanceof LogicalPlan.Aggregate merge) {
       return measureRepetitions(
           _ ->
               requireNonNull(
-                  DistinctCounter.tryMerge(merge, Collections.nCopies(7, lookup), week)));
+                  StateAggregator.tryMerge(merge, Collections.nCopies(7, lookup), week)));
     }
     LocalOperatorFactory operators = new LocalOperatorFactory(BuiltInFunctions.COMPILER, () -> {});
     MemoryPool memory = new MemoryPool("limit", Long.MAX_VALUE);

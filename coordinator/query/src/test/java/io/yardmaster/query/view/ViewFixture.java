@@ -31,11 +31,12 @@ import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.Compaction;
-import io.yardmaster.resultcache.view.DistinctCounter;
+import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewBuilder;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,7 +65,11 @@ final class ViewFixture {
   private final MemoryPool memory = new MemoryPool("limit", Long.MAX_VALUE);
   private final Supplier<List<Iterable<Batch>>> tablets;
   private final Map<HashCode, ViewState> states = new LinkedHashMap<>();
+  private final List<AnsweredLookup> recentLookups = new ArrayList<>();
+  private boolean repeatsOnePlan;
   private int scanCount;
+
+  private record AnsweredLookup(ViewLookup lookup, List<ViewState> states, Batch rows) {}
 
   /** {@code tablets} returns the current rows of {@code shipments}. */
   ViewFixture(Supplier<List<Iterable<Batch>>> tablets) {
@@ -76,6 +81,11 @@ final class ViewFixture {
     return plan instanceof PhysicalPlan.Gather gather
         ? gather.input()
         : findStageRoot(plan.getInputs().getFirst());
+  }
+
+  /** Also checks {@link StateAggregator}. The later plans must differ only in literals. */
+  void expectOnePlan() {
+    repeatsOnePlan = true;
   }
 
   int getScanCount() {
@@ -192,23 +202,43 @@ final class ViewFixture {
         readAllRows(
             OPERATORS.createOperator(operation.operator(), inputs, memory.createReservation()));
     if (operation.operator() instanceof LogicalPlan.Aggregate merge) {
-      assertDistinctCounterAgrees(merge, operation.inputs().getFirst(), candidateIndex, rows);
+      assertStateAggregatorAgrees(merge, operation.inputs().getFirst(), candidateIndex);
     }
     return wrapRows(node.getTypes(), rows);
   }
 
-  private void assertDistinctCounterAgrees(
-      LogicalPlan.Aggregate merge, PhysicalPlan input, int candidateIndex, Batch expected) {
+  /** The last runs of the plan, with other literals and at other versions, stand for partitions. */
+  private void assertStateAggregatorAgrees(
+      LogicalPlan.Aggregate merge, PhysicalPlan input, int candidateIndex) {
     StageViews stage = findViews(input);
-    if (stage == null || stage.hasUpperOperators()) {
+    if (!repeatsOnePlan || stage == null || stage.hasUpperOperators()) {
       return;
     }
     ViewLookup lookup = listCandidates(input, stage, candidateIndex).getFirst();
-    Batch actual = DistinctCounter.tryMerge(merge, List.of(lookup), List.of(findStates(lookup)));
-    if (actual != null) {
-      assertThat(Plans.readSortedRows(wrapRows(merge.types(), actual)::readBatch))
-          .isEqualTo(Plans.readSortedRows(wrapRows(merge.types(), expected)::readBatch));
+    recentLookups.add(new AnsweredLookup(lookup, findStates(lookup), computeRows(List.of(lookup))));
+    List<AnsweredLookup> partitions =
+        recentLookups.reversed().subList(0, 1 + (recentLookups.size() - 1) % 3);
+    List<ViewLookup> lookups = Lists.transform(partitions, AnsweredLookup::lookup);
+    List<List<ViewState>> partitionStates = Lists.transform(partitions, AnsweredLookup::states);
+    List<String> expected = mergeAnswers(merge, Lists.transform(partitions, AnsweredLookup::rows));
+
+    Batch merged = StateAggregator.tryMerge(merge, lookups, partitionStates);
+    Batch combined = StateAggregator.tryCombineAnswers(lookups, partitionStates);
+
+    if (merged != null) {
+      assertThat(Plans.readSortedRows(wrapRows(merge.types(), merged)::readBatch))
+          .isEqualTo(expected);
     }
+    // The cutoff of a group without rows in one partition can precede its rows in another.
+    if (combined != null || partitions.size() == 1) {
+      assertThat(mergeAnswers(merge, List.of(requireNonNull(combined)))).isEqualTo(expected);
+    }
+  }
+
+  private List<String> mergeAnswers(LogicalPlan.Aggregate merge, List<Batch> answers) {
+    Operator input = new ValuesOperator(merge.input().types(), answers.iterator());
+    return Plans.readSortedRows(
+        OPERATORS.createOperator(merge, List.of(input), memory.createReservation())::readBatch);
   }
 
   private @Nullable StageViews findViews(PhysicalPlan node) {

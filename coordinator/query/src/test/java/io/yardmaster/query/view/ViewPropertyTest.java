@@ -108,6 +108,7 @@ class ViewPropertyTest {
     shipments.applyChange(List.of(), shipments.generateRows(random.nextInt(2000)));
     int candidateIndex = random.nextBoolean() ? 0 : random.nextInt(60);
     ViewFixture views = shipments.views;
+    views.expectOnePlan();
 
     for (int step = 0; step < STEP_COUNT; step++) {
       String sql = drawLiterals(template, shipments.getNow(), random);

@@ -30,7 +30,7 @@ public final class KeyColumn {
   /** Returns the rank of each row of {@code ranges}, or all ranks if those are fewer. */
   public int[] listPossibleRanks(RowRanges ranges) {
     return ranges.getRowCount() < dictionary.size()
-        ? getRanks(ranges.splitIntoRows(Integer.MAX_VALUE).copyStarts())
+        ? getRanks(ranges.splitIntoRows(Integer.MAX_VALUE))
         : Batch.createRowRange(0, dictionary.size());
   }
 
@@ -60,10 +60,11 @@ public final class KeyColumn {
     return ranks.findLowerBound(rank, start, end);
   }
 
-  int[] getRanks(int[] rows) {
-    int[] selectedRanks = new int[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      selectedRanks[index] = getRank(rows[index]);
+  /** Returns the rank of each range's first row. */
+  int[] getRanks(RowRanges ranges) {
+    int[] selectedRanks = new int[ranges.size()];
+    for (int index = 0; index < selectedRanks.length; index++) {
+      selectedRanks[index] = getRank(ranges.getStart(index));
     }
     return selectedRanks;
   }

@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.run;
 
 import com.google.common.io.ByteArrayDataOutput;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 
@@ -12,7 +13,7 @@ final class PackedColumn implements StoredColumn {
   private final DataType type;
   private final PackedLongs values;
   private final long[] prefixSums;
-  private final boolean isSummable;
+  private final long sumBound;
 
   PackedColumn(DataType type, PackedLongs values) {
     this.type = type;
@@ -29,30 +30,50 @@ final class PackedColumn implements StoredColumn {
       signBits |= absoluteSum | absoluteValue;
       prefixSums[(row >>> PackedLongs.BLOCK_SHIFT) + 1] = sum;
     }
-    isSummable = signBits >= 0;
+    sumBound = signBits >= 0 ? absoluteSum : Long.MAX_VALUE;
   }
 
   void readValues(int start, int end, long[] output) {
     values.unpack(start, end, output);
   }
 
-  /** Returns whether the sum of every range of rows fits 64 bits. */
-  boolean isSummable() {
-    return isSummable;
+  long getValue(int row) {
+    return values.get(row);
   }
 
-  /** Returns the sum of each range, in a time that does not depend on its length. */
+  /** Returns the sum of the absolute values, or {@link Long#MAX_VALUE} if it is higher. */
+  long getSumBound() {
+    return sumBound;
+  }
+
   Vector sumRanges(RowRanges ranges) {
     long[] sums = new long[ranges.size()];
-    for (int index = 0; index < sums.length; index++) {
+    addSums(ranges, Batch.createRowRange(0, sums.length), sums);
+    return Vector.wrap(type, sums);
+  }
+
+  /** See {@link SortedRun#addSums}. The time for a range does not depend on its length. */
+  void addSums(RowRanges ranges, int[] groups, long[] sums) {
+    if (ranges.getRowCount() == groups.length) {
+      for (int index = 0; index < groups.length; index++) {
+        sums[groups[index]] += values.get(ranges.getStart(index));
+      }
+      return;
+    }
+    int prefixEnd = 0;
+    long prefixSum = 0;
+    for (int index = 0; index < groups.length; index++) {
       int start = ranges.getStart(index);
       int end = ranges.getEnd(index);
-      sums[index] =
-          end - start <= PackedLongs.BLOCK_SIZE
-              ? sumRows(start, end)
-              : sumPrefix(end) - sumPrefix(start);
+      if (end - start <= PackedLongs.BLOCK_SIZE / 2) {
+        sums[groups[index]] += values.sumValues(start, end);
+      } else {
+        long sumBeforeStart = start == prefixEnd ? prefixSum : sumPrefix(start);
+        prefixEnd = end;
+        prefixSum = sumPrefix(end);
+        sums[groups[index]] += prefixSum - sumBeforeStart;
+      }
     }
-    return Vector.wrap(type, sums);
   }
 
   @Override
@@ -95,16 +116,12 @@ final class PackedColumn implements StoredColumn {
     return OVERHEAD_BYTES + values.getRetainedBytes() + (long) Long.BYTES * prefixSums.length;
   }
 
+  /** Starts from the nearer bound of the block that contains {@code end}. */
   private long sumPrefix(int end) {
-    return prefixSums[end >>> PackedLongs.BLOCK_SHIFT]
-        + sumRows(end & -PackedLongs.BLOCK_SIZE, end);
-  }
-
-  private long sumRows(int start, int end) {
-    long sum = 0;
-    for (int row = start; row < end; row++) {
-      sum += values.get(row);
-    }
-    return sum;
+    int block = (end + PackedLongs.BLOCK_SIZE / 2) >>> PackedLongs.BLOCK_SHIFT;
+    int bound = Math.min(size(), block * PackedLongs.BLOCK_SIZE);
+    return bound <= end
+        ? prefixSums[block] + values.sumValues(bound, end)
+        : prefixSums[block] - values.sumValues(end, bound);
   }
 }

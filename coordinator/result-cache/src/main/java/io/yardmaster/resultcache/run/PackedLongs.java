@@ -111,17 +111,45 @@ final class PackedLongs {
     }
   }
 
+  /** Returns the sum modulo 2^64 of the values in [{@code start}, {@code end}). */
+  long sumValues(int start, int end) {
+    long sum = 0;
+    int index = start;
+    while (index < end) {
+      int block = index >>> BLOCK_SHIFT;
+      int firstWord = wordOffsets[block];
+      int width = wordOffsets[block + 1] - firstWord;
+      int blockEnd = Math.min(end, (block + 1) * BLOCK_SIZE);
+      sum += minimums[block] * (blockEnd - index);
+      for (int bit = (index & (BLOCK_SIZE - 1)) * width; index < blockEnd; index++, bit += width) {
+        sum += readBits(firstWord, bit, width);
+      }
+    }
+    return sum;
+  }
+
   /**
    * Returns the first index in [{@code start}, {@code end}) with at least {@code value}, or {@code
    * end}. The values in that range must be ascending. The cost is logarithmic in the distance.
    */
   int findLowerBound(long value, int start, int end) {
-    int low = start;
-    int high = start;
-    for (int step = 1; high < end && get(high) < value; step *= 8) {
-      low = high + 1;
-      high += Math.min(step, end - high);
+    if (start == end || get(start) >= value) {
+      return start;
     }
+    // A block that lies within the range starts with its minimum, which needs no unpacking.
+    int block = start >>> BLOCK_SHIFT;
+    int endBlock = end >>> BLOCK_SHIFT;
+    int step = 1;
+    for (; block + step < endBlock && minimums[block + step] < value; step *= 2) {
+      block += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (block + step < endBlock && minimums[block + step] < value) {
+        block += step;
+      }
+    }
+    int low = Math.max(start, block * BLOCK_SIZE) + 1;
+    int high = block + 1 < endBlock ? (block + 1) * BLOCK_SIZE : end;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (get(middle) < value) {

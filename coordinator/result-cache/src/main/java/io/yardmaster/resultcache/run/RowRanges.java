@@ -1,25 +1,35 @@
 package io.yardmaster.resultcache.run;
 
-import io.yardmaster.engine.vector.Batch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Half-open, non-empty ranges of the rows of a {@link SortedRun}. */
 public final class RowRanges {
   private final IntArrayList starts = new IntArrayList();
+
+  /** Omits the ranges after the last one that has several rows. */
   private final IntArrayList ends = new IntArrayList();
+
   private int rowCount;
 
   public void addRange(int start, int end) {
+    if (end - start > 1) {
+      while (ends.size() < starts.size()) {
+        ends.add(getEnd(ends.size()));
+      }
+      ends.add(end);
+    }
     starts.add(start);
-    ends.add(end);
     rowCount += end - start;
   }
 
   /** Adds a range of its own for each row in [{@code start}, {@code end}). */
   public void addRows(int start, int end) {
-    int[] bounds = Batch.createRowRange(start, end + 1);
-    starts.addElements(starts.size(), bounds, 0, end - start);
-    ends.addElements(ends.size(), bounds, 1, end - start);
+    if (starts.isEmpty()) {
+      starts.ensureCapacity(end - start);
+    }
+    for (int row = start; row < end; row++) {
+      starts.add(row);
+    }
     rowCount += end - start;
   }
 
@@ -32,7 +42,7 @@ public final class RowRanges {
   }
 
   public int getEnd(int index) {
-    return ends.getInt(index);
+    return index < ends.size() ? ends.getInt(index) : starts.getInt(index) + 1;
   }
 
   public int getRowCount() {

@@ -122,6 +122,11 @@ public final class SortedRun {
     ((PackedColumn) values.get(valueIndex)).readValues(start, end, output);
   }
 
+  /** Returns one row of what {@link #readValues} reads. */
+  public long getValue(int valueIndex, int row) {
+    return ((PackedColumn) values.get(valueIndex)).getValue(row);
+  }
+
   /**
    * Returns the rows that satisfy all {@code comparisons}, as ranges within which the keys with an
    * index in {@code groupKeys} are constant.
@@ -130,26 +135,41 @@ public final class SortedRun {
     return new SkipScan(keys, sortOrder, groupKeys).findRanges(comparisons, rowCount);
   }
 
-  /** Returns whether {@link #readRanges} can sum the values of several rows. */
-  public boolean isSummable() {
-    return Iterables.all(
-        values, value -> value instanceof PackedColumn packed && packed.isSummable());
+  /**
+   * Returns an upper bound on the magnitude of the sum of any rows of any value column. It is
+   * {@link Long#MAX_VALUE} if the values of several rows cannot be summed in 64 bits.
+   */
+  public long getSumBound() {
+    long bound = 0;
+    for (StoredColumn value : values) {
+      bound =
+          Math.max(
+              bound, value instanceof PackedColumn packed ? packed.getSumBound() : Long.MAX_VALUE);
+    }
+    return bound;
+  }
+
+  /**
+   * Adds the values of each of {@code ranges} to the element of {@code sums} that {@code groups}
+   * gives for the range. {@link #getSumBound} must exclude an overflow.
+   */
+  public void addSums(int valueIndex, RowRanges ranges, int[] groups, long[] sums) {
+    ((PackedColumn) values.get(valueIndex)).addSums(ranges, groups, sums);
   }
 
   /** Returns a lazy batch with the keys of each range's first row, and the sums of its values. */
   public Batch readRanges(RowRanges ranges) {
-    int[] starts = ranges.copyStarts();
     return Batch.createLazy(
-        starts.length,
+        ranges.size(),
         keys.size() + values.size(),
         column -> {
           if (column < keys.size()) {
             KeyColumn key = keys.get(column);
-            return key.selectRanks(key.getRanks(starts));
+            return key.selectRanks(key.getRanks(ranges));
           }
           StoredColumn value = values.get(column - keys.size());
-          return ranges.getRowCount() == starts.length
-              ? value.selectRows(starts)
+          return ranges.getRowCount() == ranges.size()
+              ? value.selectRows(ranges.copyStarts())
               : ((PackedColumn) value).sumRanges(ranges);
         });
   }

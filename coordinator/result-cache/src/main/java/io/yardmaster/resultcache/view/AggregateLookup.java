@@ -2,13 +2,13 @@ package io.yardmaster.resultcache.view;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.resultcache.run.RowRanges;
-import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +23,9 @@ import java.util.Set;
  * table only appends rows; otherwise they come from the views of {@link ExtremumLookup}s.
  */
 final class AggregateLookup implements ViewLookup {
+  /** Bounds the working memory of a rollup of several partitions, at about 100 bytes a range. */
+  private static final int MAX_COMBINED_RANGE_COUNT = 250_000;
+
   private final RowSource source;
   private final List<Expr> groups;
   private final List<Measure> calls;
@@ -72,7 +75,7 @@ final class AggregateLookup implements ViewLookup {
 
   @Override
   public Answer computeAnswer(List<ViewState> states) {
-    return computeRollup(states, groups.size());
+    return computeRollup(List.of(this), List.of(states), groups.size());
   }
 
   int getGroupCount() {
@@ -83,27 +86,56 @@ final class AggregateLookup implements ViewLookup {
     return calls;
   }
 
-  /** Returns the readers of the first views, whose row counts decide which groups exist. */
-  List<ViewReader> getReaders() {
-    return readers;
+  boolean hasResidualFilter() {
+    return Iterables.any(readers, ViewReader::hasResidualFilter);
   }
 
-  /** Like {@link #computeAnswer}, but groups by only the first {@code groupCount} expressions. */
-  Answer computeRollup(List<ViewState> states, int groupCount) {
-    Batch rows = readMeasures(states, groupCount);
+  /** Returns the selected rows of the first views, whose row counts decide which groups exist. */
+  List<RunSelection> selectRows(List<ViewState> states, int groupCount) {
+    List<RunSelection> selections = new ArrayList<>();
+    for (ViewRead read : ViewRead.pairStates(readers, states)) {
+      selections.addAll(read.selectRows(groupCount));
+    }
+    return selections;
+  }
+
+  /**
+   * Like {@link #computeAnswer}, but for the union of several partitions, and by only the first
+   * {@code groupCount} groups. If that has no rows as its answer, each partition still may.
+   *
+   * @param lookups for each partition, a lookup from the same {@link ViewPlanner} as this one
+   */
+  Answer computeRollup(
+      List<AggregateLookup> lookups, List<List<ViewState>> states, int groupCount) {
+    List<RunSelection> selections = new ArrayList<>();
+    long rangeCount = 0;
+    for (int partition = 0; partition < lookups.size(); partition++) {
+      if (rangeCount > MAX_COMBINED_RANGE_COUNT) {
+        return new Answer.Unavailable();
+      }
+      RequestControl.checkCurrent();
+      for (RunSelection selection :
+          lookups.get(partition).selectRows(states.get(partition), groupCount)) {
+        selections.add(selection);
+        rangeCount += selection.ranges().size();
+      }
+    }
+    Batch rows = mergeMeasures(selections, groupCount);
     Batch groupRows = rows.selectColumns(RowLayout.listIndexes(0, groupCount));
     Map<Measure, Vector> extremumResults = new HashMap<>();
     List<ViewDefinition> rebuilds = new ArrayList<>();
-    int stateIndex = readers.size();
-    for (ExtremumLookup extremum : extrema) {
-      List<ViewState> extremumStates = states.subList(stateIndex, stateIndex + readers.size());
-      Map<Measure, Vector> results = extremum.computeResults(extremumStates, groupRows);
+    for (int index = 0; index < extrema.size(); index++) {
+      List<ViewRead> reads = new ArrayList<>();
+      for (int partition = 0; partition < lookups.size(); partition++) {
+        reads.addAll(lookups.get(partition).listExtremumReads(index, states.get(partition)));
+      }
+      ExtremumLookup extremum = extrema.get(index);
+      Map<Measure, Vector> results = extremum.computeResults(reads, groupRows);
       if (results == null) {
-        rebuilds.addAll(extremum.getReader().listRebuilds(extremumStates));
+        rebuilds.addAll(extremum.getReader().listRebuilds(Lists.transform(reads, ViewRead::state)));
       } else {
         extremumResults.putAll(results);
       }
-      stateIndex += readers.size();
     }
     if (!rebuilds.isEmpty()) {
       return new Answer.Rebuild(rebuilds);
@@ -123,48 +155,30 @@ final class AggregateLookup implements ViewLookup {
         : Measure.ROW_COUNT;
   }
 
+  private List<ViewRead> listExtremumReads(int extremumIndex, List<ViewState> states) {
+    return ViewRead.pairStates(
+        extrema.get(extremumIndex).getReader().getReaders(),
+        states.subList((extremumIndex + 1) * readers.size(), states.size()));
+  }
+
   /** Returns the groups that have rows, with their measures. Without groups, returns one row. */
-  private Batch readMeasures(List<ViewState> states, int groupCount) {
-    List<Batch> batches = new ArrayList<>();
-    boolean isUnique = true;
-    for (int index = 0; index < readers.size(); index++) {
-      ViewReader reader = readers.get(index);
-      List<Integer> groupKeys = reader.getGroupKeys().subList(0, groupCount);
-      for (SortedRun run : states.get(index).getRuns()) {
-        RowRanges ranges = reader.findRanges(run, groupKeys);
-        if (ranges.size() > 0) {
-          batches.add(readRanges(reader, run, ranges, groupKeys));
-          isUnique &= reader.isUniqueBy(groupKeys);
-        }
-      }
-    }
-    if (!groups.isEmpty() && batches.size() == 1 && isUnique) {
-      return batches.getFirst();
+  private Batch mergeMeasures(List<RunSelection> selections, int groupCount) {
+    if (!groups.isEmpty() && selections.size() == 1 && selections.getFirst().hasUniqueGroups()) {
+      return selections.getFirst().readRows();
     }
     RowLayout rollup =
         groupCount == groups.size()
             ? layout
             : RowLayout.create(groups.subList(0, groupCount), layout.measures());
-    if (!groups.isEmpty() && batches.isEmpty()) {
+    if (!groups.isEmpty() && selections.isEmpty()) {
       return new BatchBuilder(rollup.types()).build();
     }
-    Batch merged = rollup.mergeRows(batches);
+    Batch merged =
+        !selections.isEmpty() && layout.isInvertible() && RunSelection.areSummable(selections)
+            ? RunSelection.sumGroups(selections, rollup)
+            : rollup.mergeRows(Lists.transform(selections, RunSelection::readRows));
     Vector rowCounts = merged.getColumn(groupCount);
-    return merged.retainRows(row -> groups.isEmpty() || rowCounts.getLong(row) > 0);
-  }
-
-  private Batch readRanges(
-      ViewReader reader, SortedRun run, RowRanges ranges, List<Integer> groupKeys) {
-    boolean readsWholeRanges =
-        ranges.getRowCount() == ranges.size()
-            || (layout.isInvertible() && run.isSummable() && !reader.hasResidualFilter());
-    RowLayout viewLayout = reader.getView().getLayout();
-    List<Integer> columns = new ArrayList<>(groupKeys);
-    columns.addAll(RowLayout.listIndexes(viewLayout.getKeyCount(), viewLayout.types().size()));
-    return reader
-        .filterRows(
-            run.readRanges(readsWholeRanges ? ranges : ranges.splitIntoRows(Integer.MAX_VALUE)))
-        .selectColumns(columns);
+    return groups.isEmpty() ? merged : merged.retainRows(row -> rowCounts.getLong(row) > 0);
   }
 
   private Vector finishCall(Measure call, Batch rows, int groupCount) {
@@ -177,6 +191,9 @@ final class AggregateLookup implements ViewLookup {
       return RowLayout.replaceNullsWithZero(valueCounts);
     }
     Vector sums = rows.getColumn(groupCount + measures.indexOf(call));
+    if (!groups.isEmpty() && countValues(call).equals(Measure.ROW_COUNT)) {
+      return sums;
+    }
     int[] sumRows = new int[sums.size()];
     boolean hasEmptySum = false;
     for (int row = 0; row < sumRows.length; row++) {

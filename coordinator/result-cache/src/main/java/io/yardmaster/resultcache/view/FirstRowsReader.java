@@ -46,6 +46,10 @@ final class FirstRowsReader {
     return Lists.transform(filters, filter -> filter.intersect(notNull));
   }
 
+  List<ViewReader> getReaders() {
+    return readers;
+  }
+
   List<ViewDefinition> getViews() {
     return Lists.transform(readers, ViewReader::getView);
   }
@@ -62,7 +66,7 @@ final class FirstRowsReader {
    *     columns and {@link Truncation#MEASURES}; returns null if it needs a row after a cutoff
    */
   @Nullable Batch selectRows(
-      List<ViewState> states, int groupCount, Function<Batch, @Nullable Batch> selection) {
+      List<ViewRead> reads, int groupCount, Function<Batch, @Nullable Batch> selection) {
     RowLayout layout =
         RowLayout.create(
             Expressions.concatLists(groups.subList(0, groupCount), rowColumns),
@@ -70,9 +74,9 @@ final class FirstRowsReader {
     for (int depth = truncation.limit() + 2; ; depth *= DEPTH_GROWTH) {
       List<Batch> prefixes = new ArrayList<>();
       boolean hasUnreadRows = false;
-      for (int index = 0; index < readers.size(); index++) {
-        for (SortedRun run : states.get(index).getRuns()) {
-          hasUnreadRows |= readPrefixes(readers.get(index), run, groupCount, depth, prefixes);
+      for (ViewRead read : reads) {
+        for (SortedRun run : read.state().getRuns()) {
+          hasUnreadRows |= readPrefixes(read.reader(), run, groupCount, depth, prefixes);
         }
       }
       Batch selected = selection.apply(layout.mergeRows(prefixes));

@@ -82,11 +82,12 @@ final class TopRowsLookup implements ViewLookup {
 
   @Override
   public Answer computeAnswer(List<ViewState> states) {
-    Batch rows = reader.selectRows(states, 0, this::selectTopRows);
+    List<ViewRead> reads = ViewRead.pairStates(reader.getReaders(), states);
+    Batch rows = reader.selectRows(reads, 0, this::selectTopRows);
     if (rows != null) {
       return new Answer.Rows(rows);
     }
-    return skipsRows && hasReserve(states)
+    return skipsRows && hasReserve(reads)
         ? new Answer.Unavailable()
         : new Answer.Rebuild(reader.listRebuilds(states));
   }
@@ -99,10 +100,10 @@ final class TopRowsLookup implements ViewLookup {
         List.of(firstKey.type()));
   }
 
-  /** Returns whether {@code states} hold as many rows as a new scan would guarantee. */
-  private boolean hasReserve(List<ViewState> states) {
+  /** Returns whether the states hold as many rows as a new scan would guarantee. */
+  private boolean hasReserve(List<ViewRead> reads) {
     return reader.selectRows(
-            states,
+            reads,
             0,
             rows -> selectFirstRows(rows, reader.getTruncation().reserve(), _ -> true, _ -> true))
         != null;

@@ -1,89 +1,113 @@
 package io.yardmaster.resultcache.view;
 
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.run.KeyColumn;
-import io.yardmaster.resultcache.run.RowRanges;
-import io.yardmaster.resultcache.run.SortedRun;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Adds up the row counts of each value of a key, over runs with different dictionaries. */
+/** Finds the values of a key that have rows, over runs with different dictionaries. */
 final class ValueMultiset {
   private static final int CHUNK_ROW_COUNT = 256;
-  private static final int NULL_ID = 0;
 
-  private record Source(SortedRun run, KeyColumn key, int[] idsByRank, boolean isOnlyRun) {}
+  private record Source(RunSelection selection, KeyColumn key, int[] idsByRank) {}
 
-  private final KeyTable valueIds;
   private final List<Source> sources = new ArrayList<>();
+  private final Vector valuesById;
   private final long[] chunkRanks = new long[CHUNK_ROW_COUNT];
   private final long[] chunkRowCounts = new long[CHUNK_ROW_COUNT];
 
-  /** Has every id whose row count is not zero, possibly several times. */
-  private final IntArrayList touchedIds = new IntArrayList();
-
-  private long[] rowCountsById = {};
-
-  ValueMultiset(DataType type) {
-    valueIds = new KeyTable(List.of(type));
-    var _ = valueIds.addKeys(Batch.of(1, Vector.of(type, (Object) null)));
-  }
-
   /**
-   * Assigns the next run index to {@code run}, of which only {@code ranges} will be added.
-   *
-   * @param isOnlyRun whether no other run can retract its rows, so that their counts are irrelevant
+   * Exact while negative. After the first row of a base, a positive count is only a lower bound.
    */
-  void addRun(SortedRun run, int keyIndex, RowRanges ranges, boolean isOnlyRun) {
-    KeyColumn key = run.getKey(keyIndex);
-    int[] ranks = key.listPossibleRanks(ranges);
-    int[] ids = valueIds.addKeys(Batch.of(ranks.length, key.selectRanks(ranks)));
-    int[] idsByRank = new int[key.getCardinality()];
-    for (int index = 0; index < ranks.length; index++) {
-      idsByRank[ranks[index]] = ids[index];
+  private final long[] rowCountsById;
+
+  /** Has every id whose row count is not zero, possibly several times. */
+  private int[] touchedIds;
+
+  private int touchedCount;
+
+  /** Creates an empty multiset for the group expression at {@code groupIndex}. */
+  ValueMultiset(List<RunSelection> selections, int groupIndex, DataType type) {
+    List<int[]> ranksBySource = new ArrayList<>();
+    List<Batch> values = new ArrayList<>();
+    for (RunSelection selection : selections) {
+      KeyColumn key = selection.run().getKey(selection.reader().getGroupKeys().get(groupIndex));
+      int[] ranks = key.listPossibleRanks(selection.ranges());
+      ranksBySource.add(ranks);
+      values.add(Batch.of(ranks.length, key.selectRanks(ranks)));
+      sources.add(new Source(selection, key, new int[key.getCardinality()]));
     }
-    sources.add(new Source(run, key, idsByRank, isOnlyRun));
-    rowCountsById = LongArrays.grow(rowCountsById, valueIds.size());
+    KeyNumbering numbering = KeyNumbering.create(List.of(type), values);
+    for (int source = 0; source < sources.size(); source++) {
+      int[] ranks = ranksBySource.get(source);
+      int[] ids = numbering.ids().get(source);
+      int[] idsByRank = sources.get(source).idsByRank();
+      for (int index = 0; index < ranks.length; index++) {
+        idsByRank[ranks[index]] = ids[index];
+      }
+    }
+    valuesById = numbering.keys().getColumn(0);
+    rowCountsById = new long[valuesById.size()];
+    touchedIds = new int[valuesById.size() + CHUNK_ROW_COUNT];
   }
 
-  void addRows(int runIndex, int start, int end) {
-    Source source = sources.get(runIndex);
+  /** Adds selected rows of one selection. The rows of changes must precede those of all bases. */
+  void addRows(int selectionIndex, int start, int end) {
+    Source source = sources.get(selectionIndex);
     for (int chunkStart = start; chunkStart < end; chunkStart += CHUNK_ROW_COUNT) {
-      int chunkEnd = Math.min(end, chunkStart + CHUNK_ROW_COUNT);
-      source.key().readRanks(chunkStart, chunkEnd, chunkRanks);
-      if (source.isOnlyRun()) {
-        Arrays.fill(chunkRowCounts, 0, chunkEnd - chunkStart, 1);
+      int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
+      touchedIds = IntArrays.grow(touchedIds, touchedCount + rowCount);
+      source.key().readRanks(chunkStart, chunkStart + rowCount, chunkRanks);
+      if (source.selection().isBase()) {
+        addBaseRows(source, chunkStart, rowCount);
       } else {
-        source.run().readValues(0, chunkStart, chunkEnd, chunkRowCounts);
+        addChanges(source, chunkStart, rowCount);
       }
-      addChunk(source.idsByRank(), chunkEnd - chunkStart);
     }
   }
 
   /** Returns the number of values other than NULL that have rows, and removes all rows. */
   int countDistinctAndClear() {
     int distinctCount = 0;
-    while (!touchedIds.isEmpty()) {
-      int id = touchedIds.popInt();
-      distinctCount += rowCountsById[id] > 0 && id != NULL_ID ? 1 : 0;
+    for (int index = 0; index < touchedCount; index++) {
+      int id = touchedIds[index];
+      distinctCount += rowCountsById[id] > 0 && !valuesById.isNull(id) ? 1 : 0;
       rowCountsById[id] = 0;
     }
+    touchedCount = 0;
     return distinctCount;
   }
 
-  private void addChunk(int[] idsByRank, int rowCount) {
+  private void addChanges(Source source, int start, int rowCount) {
+    source.selection().run().readValues(0, start, start + rowCount, chunkRowCounts);
     for (int row = 0; row < rowCount; row++) {
-      int id = idsByRank[(int) chunkRanks[row]];
-      if (rowCountsById[id] == 0) {
-        touchedIds.add(id);
-      }
+      int id = source.idsByRank()[(int) chunkRanks[row]];
+      touchedIds[touchedCount] = id;
+      touchedCount += countZero(rowCountsById[id]);
       rowCountsById[id] += chunkRowCounts[row];
     }
+  }
+
+  /** A base's row count is positive, so it is unpacked only if changes may have retracted it. */
+  private void addBaseRows(Source source, int start, int rowCount) {
+    int[] idsByRank = source.idsByRank();
+    int[] ids = touchedIds;
+    int idCount = touchedCount;
+    for (int row = 0; row < rowCount; row++) {
+      int id = idsByRank[(int) chunkRanks[row]];
+      long count = rowCountsById[id];
+      ids[idCount] = id;
+      idCount += countZero(count);
+      rowCountsById[id] = count < 0 ? count + source.selection().run().getValue(0, start + row) : 1;
+    }
+    touchedCount = idCount;
+  }
+
+  /** Returns 1 for 0 and otherwise 0. A branch on this would be mispredicted in most rows. */
+  private static int countZero(long value) {
+    return Long.numberOfLeadingZeros(value) / Long.SIZE;
   }
 }

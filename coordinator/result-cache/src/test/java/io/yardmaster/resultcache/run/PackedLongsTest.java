@@ -37,14 +37,14 @@ class PackedLongsTest {
     long[] values = new SplittableRandom(1).longs(700, 0, 400).sorted().toArray();
     PackedLongs packed = PackedLongs.pack(values, values.length);
 
-    LongStream.rangeClosed(-1, 401)
-        .forEach(
-            bound ->
-                assertThat(packed.findLowerBound(bound, 30, 650))
-                    .isEqualTo(
-                        30
-                            + Arrays.stream(values, 30, 650)
-                                .filter(value -> value < bound)
-                                .count()));
+    for (int start : new int[] {0, 30, 63, 64, 600}) {
+      for (int end : new int[] {start, start + 1, start + 70, 640, 650, 700}) {
+        for (long bound : LongStream.rangeClosed(-1, 401).toArray()) {
+          assertThat(packed.findLowerBound(bound, start, end))
+              .isEqualTo(
+                  start + Arrays.stream(values, start, end).filter(value -> value < bound).count());
+        }
+      }
+    }
   }
 }

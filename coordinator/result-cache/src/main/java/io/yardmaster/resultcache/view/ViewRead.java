@@ -1,0 +1,33 @@
+package io.yardmaster.resultcache.view;
+
+import io.yardmaster.resultcache.run.RowRanges;
+import io.yardmaster.resultcache.run.SortedRun;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A state, and the reader that selects a query's rows from it. */
+record ViewRead(ViewReader reader, ViewState state) {
+  /** Pairs each of {@code readers} with the state at its index. There may be more states. */
+  static List<ViewRead> pairStates(List<ViewReader> readers, List<ViewState> states) {
+    List<ViewRead> reads = new ArrayList<>(readers.size());
+    for (ViewReader reader : readers) {
+      reads.add(new ViewRead(reader, states.get(reads.size())));
+    }
+    return reads;
+  }
+
+  /** Returns the non-empty selections of the runs, by the first {@code groupCount} groups. */
+  List<RunSelection> selectRows(int groupCount) {
+    List<Integer> groupKeys = reader.getGroupKeys().subList(0, groupCount);
+    List<RunSelection> selections = new ArrayList<>(state.getRuns().size());
+    boolean isBase = true;
+    for (SortedRun run : state.getRuns()) {
+      RowRanges ranges = reader.findRanges(run, groupKeys);
+      if (ranges.size() > 0) {
+        selections.add(new RunSelection(reader, run, isBase, groupKeys, ranges));
+      }
+      isBase = false;
+    }
+    return selections;
+  }
+}
