@@ -25,6 +25,8 @@ import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +119,9 @@ public final class CachedStage {
       List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
       boolean awaitsBuilds =
           CacheReader.shouldAwaitBuilds(Lists.transform(misses, partition -> partition.tablets));
+      if (awaitsBuilds) {
+        exchangeHistory(misses);
+      }
       handleMisses(misses, PartitionRead::listCandidateDefinitions, awaitsBuilds);
 
       List<PartitionRead> found =
@@ -170,6 +175,19 @@ public final class CachedStage {
       partition.read = reader.findStates(candidates.apply(partition), partition.tablets);
     }
     return listMisses(selected);
+  }
+
+  private void exchangeHistory(List<PartitionRead> misses) {
+    PartitionRead largest =
+        Collections.max(misses, Comparator.comparingLong(miss -> miss.scan.partition().rowCount()));
+    if (!largest.candidates.isEmpty()) {
+      var _ =
+          resources
+              .getControl()
+              .awaitResult(
+                  reader.exchangeHistory(
+                      largest.listCandidateDefinitions().getFirst(), largest.tablets));
+    }
   }
 
   private void handleMisses(

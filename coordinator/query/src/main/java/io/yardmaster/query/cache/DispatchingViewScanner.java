@@ -10,26 +10,29 @@ import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageDispatcher;
 import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.pruning.PartitionScan;
-import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.PartitionTablets;
 import io.yardmaster.resultcache.store.ViewScanner;
+import io.yardmaster.resultcache.view.BuildPlan;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /** Runs the build plan of a view as a stage, with one call to each node for all its partitions. */
 public final class DispatchingViewScanner implements ViewScanner {
-  /** For one step of a build, in which a node scans about one tablet. */
-  private static final Duration DETACHED_SCAN_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration MIN_DETACHED_SCAN_TIMEOUT = Duration.ofMinutes(1);
+
+  /** About 100 times what a row takes on an idle node. */
+  private static final long TIMEOUT_NANOS_PER_ROW = 10_000;
 
   private final StageDispatcher dispatcher;
-  private final Supplier<DispatchContext> contexts;
+  private final LongFunction<DispatchContext> contexts;
 
-  /** {@code contexts} is called for each scan. */
-  public DispatchingViewScanner(StageDispatcher dispatcher, Supplier<DispatchContext> contexts) {
+  /** {@code contexts} is called for each scan, with the number of rows that it reads. */
+  public DispatchingViewScanner(
+      StageDispatcher dispatcher, LongFunction<DispatchContext> contexts) {
     this.dispatcher = dispatcher;
     this.contexts = contexts;
   }
@@ -39,25 +42,28 @@ public final class DispatchingViewScanner implements ViewScanner {
       StageDispatcher dispatcher, EventLoop clock, MetadataImage image) {
     return new DispatchingViewScanner(
         dispatcher,
-        () ->
+        rowCount ->
             new DispatchContext(
                 image,
-                clock.nanoTime() + DETACHED_SCAN_TIMEOUT.toNanos(),
+                clock.nanoTime()
+                    + MIN_DETACHED_SCAN_TIMEOUT.toNanos()
+                    + rowCount * TIMEOUT_NANOS_PER_ROW,
                 /* memoryLimitBytes= */ 0,
                 /* hedgingAllowed= */ false,
                 new ReplicaFailures()));
   }
 
   @Override
-  public ViewScanner.Scan startScan(EntryDefinition definition, List<PartitionTablets> partitions) {
+  public ViewScanner.Scan startScan(BuildPlan plan, List<PartitionTablets> partitions) {
     List<PartitionScan> scans =
         partitions.stream()
             .map(tablets -> new PartitionScan(tablets.partition(), tablets.buckets(), List.of()))
             .toList();
-    PartitionTagging tagging = new PartitionTagging(definition, scans);
+    PartitionTagging tagging = new PartitionTagging(plan, scans);
     StageOutput output =
         dispatcher.startStage(
-            new Stage(scans, List.of(), Output.getDefaultInstance(), tagging), contexts.get());
+            new Stage(scans, List.of(), Output.getDefaultInstance(), tagging),
+            contexts.apply(PartitionScan.estimateRowCount(scans)));
     return new ViewScanner.Scan() {
       @Override
       public CompletableFuture<Optional<Iterator<ViewScanner.PartitionRows>>> fetchRows() {

@@ -22,6 +22,7 @@ import io.yardmaster.query.plan.SplitAggregate;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.EntryState;
+import io.yardmaster.resultcache.view.BuildPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +56,8 @@ final class FragmentDefinition implements EntryDefinition {
   }
 
   @Override
-  public List<PlanNode> getBuildPlan() {
-    return nodes;
-  }
-
-  @Override
-  public List<DataType> getBuildTypes() {
-    return types;
+  public BuildPlan getBuildPlan() {
+    return new BuildPlan(nodes, types);
   }
 
   @Override

@@ -14,8 +14,8 @@ import io.yardmaster.query.dispatch.NodeScan;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.plan.PlanNodes;
 import io.yardmaster.query.pruning.PartitionScan;
-import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.ViewScanner;
+import io.yardmaster.resultcache.view.BuildPlan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -30,9 +30,9 @@ final class PartitionTagging implements Stage.PlanFactory {
   private final List<DataType> types;
   private final List<PartitionScan> partitions;
 
-  PartitionTagging(EntryDefinition definition, List<PartitionScan> partitions) {
-    this.nodes = definition.getBuildPlan();
-    this.types = definition.getBuildTypes();
+  PartitionTagging(BuildPlan plan, List<PartitionScan> partitions) {
+    this.nodes = plan.nodes();
+    this.types = plan.types();
     this.partitions = partitions;
   }
 

@@ -146,7 +146,7 @@ final class RunningQuery implements QueryResult {
       return null;
     }
     DispatchContext context = dispatchContext;
-    ViewScanner scanner = new DispatchingViewScanner(services.shared().dispatcher(), () -> context);
+    ViewScanner scanner = new DispatchingViewScanner(services.shared().dispatcher(), _ -> context);
     return () -> cache.openReader(context.image(), scanner);
   }
 

@@ -124,6 +124,8 @@ class ResultCacheTest {
     runAndCountScannedTablets(dashboard);
 
     assertThat(runAndCountScannedTablets(dashboard, skippedByEntry)).isZero();
+    assertThat(runAndCountScannedTablets(dashboard, beforeBuild)).isZero();
+    fixture.deltas.setMode(FakeDeltaSource.Mode.GAP);
     assertThat(runAndCountScannedTablets(dashboard, beforeBuild)).isPositive();
     assertThat(runAndCountScannedTablets(dashboard)).isZero();
   }
@@ -171,6 +173,52 @@ class ResultCacheTest {
     assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(4);
     assertThat(fixture.awaitRows(rows))
         .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+  }
+
+  @Test
+  void buildsFirstWhatAnswersMostQueriesForEachScannedRow() {
+    Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
+    LogicalPlan smallPanel = sumWeights(scanTable(hubs), HUB);
+    makePartitionsLarge();
+    restartExecutor(AdmissionSettings.CACHE_BUILD_CONCURRENCY, "1");
+    runAndCountScannedTablets(dashboard);
+    runAndCountScannedTablets(smallPanel);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    CompletableFuture<List<String>> earlierRows =
+        fixture.startReader(fixture.openResult(dashboard));
+
+    // One step of the earlier build precedes it, and the next starts when it ends.
+    assertThat(runAndCountScannedTablets(smallPanel)).isEqualTo(3);
+    assertThat(fixture.awaitRows(earlierRows))
+        .isEqualTo(warehouse.computeExpectedRows(dashboard, warehouse.getImage()));
+    fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void streamsTheRowsOfABuildIfNodesLackTheMemoryToGroupThem() {
+    makePartitionsLarge();
+    runAndCountScannedTablets(dashboard);
+    fixture.nodes.setMemoryLimitCondition(
+        request ->
+            request.getExecuteFragment().getPlan().getNodesList().stream()
+                .anyMatch(PlanNode::hasAggregate));
+
+    assertThat(runRepeatedly(dashboard, 2)).last().isEqualTo(0);
+    fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void scansIfTheQueueRejectsItsBuilds() {
+    makePartitionsLarge();
+    restartExecutor(AdmissionSettings.MAX_QUEUE_LENGTH, "1");
+    runAndCountScannedTablets(dashboard);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    runAndCountScannedTablets(dashboard);
+
+    assertThat(fixture.getCount(METRIC_PREFIX + "builds", "result", "failed")).isPositive();
+    fixture.assertNothingLeaked();
   }
 
   @Test

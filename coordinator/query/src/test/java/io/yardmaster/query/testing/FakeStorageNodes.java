@@ -80,6 +80,7 @@ public final class FakeStorageNodes implements StorageClient {
   private final Map<FragmentKey, Fragment> fragments = new ConcurrentHashMap<>();
   private final Set<Long> exhaustedNodeIds = ConcurrentHashMap.newKeySet();
   private volatile Predicate<Request> crashCondition = _ -> false;
+  private volatile Predicate<Request> memoryLimitCondition = _ -> false;
   private final Queue<Request> executeRequests = new ConcurrentLinkedQueue<>();
 
   public FakeStorageNodes(TestWarehouse warehouse, EventLoop eventLoop) {
@@ -103,6 +104,11 @@ public final class FakeStorageNodes implements StorageClient {
   /** Makes the node refuse fragments with {@code MEMORY_LIMIT}. */
   public void exhaustMemory(long nodeId) {
     exhaustedNodeIds.add(nodeId);
+  }
+
+  /** Makes every node refuse the fragments that match with {@code MEMORY_LIMIT}. */
+  public void setMemoryLimitCondition(Predicate<Request> condition) {
+    memoryLimitCondition = condition;
   }
 
   /** Returns the ExecuteFragment requests since the last call. */
@@ -176,7 +182,7 @@ public final class FakeStorageNodes implements StorageClient {
     if (request.hasGetCounters()) {
       return reply.build();
     }
-    if (exhaustedNodeIds.contains(request.getNodeId())) {
+    if (exhaustedNodeIds.contains(request.getNodeId()) || memoryLimitCondition.test(request)) {
       return reply.setStatus(Status.MEMORY_LIMIT).build();
     }
     if (behavior == Behavior.BUSY) {

@@ -9,4 +9,9 @@ import io.yardmaster.engine.vector.Batch;
  * @param removed rows that a scan of the previous version returns
  * @param added rows that a scan of {@code version} returns; an update is in both batches
  */
-public record Delta(long version, long txnId, Batch removed, Batch added) {}
+public record Delta(long version, long txnId, Batch removed, Batch added) {
+  /** Returns the change from {@code version} back to the previous one. */
+  public Delta invert() {
+    return new Delta(version, txnId, /* removed= */ added, /* added= */ removed);
+  }
+}

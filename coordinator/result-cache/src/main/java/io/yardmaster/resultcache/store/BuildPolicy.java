@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import io.yardmaster.common.EventLoop;
 import java.util.List;
@@ -80,6 +81,21 @@ final class BuildPolicy {
     return OptionalInt.empty();
   }
 
+  /** Returns whether a query of the table has had each of these views. */
+  boolean hasSeenViews(List<HashCode> fingerprints, long tableId) {
+    return Iterables.all(
+        fingerprints, fingerprint -> history.containsKey(new TableView(fingerprint, tableId)));
+  }
+
+  /**
+   * Records that a peer has had a query with these views, so that their next miss is a recurrence.
+   */
+  void recordSeenViews(List<HashCode> fingerprints, long tableId) {
+    fingerprints.forEach(
+        fingerprint ->
+            history.putIfAbsent(new TableView(fingerprint, tableId), SizeSample.UNKNOWN));
+  }
+
   void recordStateBytes(CacheEntry.Claim claim, long stateBytes) {
     claim.getEntry().getStatistics().recordBuild(stateBytes);
     history.put(
@@ -96,7 +112,7 @@ final class BuildPolicy {
       }
       if (!entry.canServe(tablets.getVersion())) {
         return switch (decision) {
-          case BUILD -> entry.getMissCause(tablets.getVersion());
+          case BUILD -> entry.getMissCause();
           case DEFER -> MissCause.NOT_WORTH_BUILD;
           case REJECT ->
               entry.getStatistics().isInBackoff(clock.nanoTime())

@@ -2,10 +2,8 @@ package io.yardmaster.resultcache.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import io.micrometer.core.instrument.Counter;
-import io.yardmaster.admission.AdmissionQueue;
-import io.yardmaster.admission.Permit;
-import io.yardmaster.admission.RejectedException;
 import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import java.time.Duration;
@@ -14,8 +12,8 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +32,7 @@ final class BuildScheduler {
   private final EntryStore store;
   private final BuildPolicy policy;
   private final EntryCopier copier;
-  private final AdmissionQueue queue;
+  private final BuildQueue queue;
   private final Executor buildExecutor;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
   private volatile boolean areCopiesDisabled;
@@ -49,13 +47,18 @@ final class BuildScheduler {
     this.store = store;
     this.policy = policy;
     this.copier = copier;
-    this.queue = environment.admission().getQueue(ResourceGroup.CACHE_BUILDS);
+    this.queue =
+        new BuildQueue(
+            environment.admission().getQueue(ResourceGroup.CACHE_BUILDS), services.executor());
     this.buildExecutor = environment.buildExecutor();
     this.scannerFactory = environment.scannerFactory();
   }
 
   static int getMaxPartitionsPerScan(EntryDefinition definition) {
-    return Math.clamp(MAX_PLAN_BYTES / definition.computePlanBytes(), 1, MAX_PARTITIONS_PER_SCAN);
+    return Math.clamp(
+        MAX_PLAN_BYTES / definition.getBuildPlan().computeEncodedBytes(),
+        1,
+        MAX_PARTITIONS_PER_SCAN);
   }
 
   void disableCopies() {
@@ -63,12 +66,38 @@ final class BuildScheduler {
   }
 
   boolean hasBacklog() {
-    return queue.getWaitingCount() > 0;
+    return queue.hasBacklog();
+  }
+
+  /** Completes once the policy knows whether a peer has had a query with these views. */
+  CompletableFuture<?> exchangeHistory(
+      List<HashCode> fingerprints, long tableId, MetadataImage image) {
+    if (policy.hasSeenViews(fingerprints, tableId)) {
+      return CompletableFuture.allOf();
+    }
+    return copier
+        .announceViews(fingerprints, tableId, image)
+        .thenAccept(
+            isKnown -> {
+              if (isKnown) {
+                policy.recordSeenViews(fingerprints, tableId);
+              }
+            });
   }
 
   /** Builds entries of one definition at once, with the scanner of the query that claimed them. */
   void startSingleVersionBuilds(List<CacheEntry.Claim> claims, ViewScanner scanner) {
-    var _ = scanEntries(claims, scanner, services.executor(), Long.MAX_VALUE);
+    var _ =
+        scanEntries(
+            claims,
+            new ViewScan(
+                claims.getFirst().definition,
+                listTablets(claims),
+                scanner,
+                1,
+                store,
+                services,
+                services.executor()));
   }
 
   /** Builds entries of one definition at the versions of {@code image}. */
@@ -97,19 +126,21 @@ final class BuildScheduler {
     }
   }
 
-  /** Runs {@code scan} once the queue grants its fragments, and holds them until it ends. */
-  <T> CompletableFuture<T> runWithPermit(long fragmentCount, Supplier<CompletableFuture<T>> scan) {
-    try {
-      // One user makes the queue first-in, first-out, and the busiest entries miss first.
-      Permit permit = queue.requestPermit("result_cache", fragmentCount);
-      return permit.getGrant().thenCompose(_ -> scan.get()).whenComplete((_, _) -> permit.close());
-    } catch (RejectedException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
-  ViewScan createScan(EntryDefinition definition, ViewScanner scanner) {
-    return new ViewScan(definition, scanner, store, services, buildExecutor);
+  /** Returns a scan whose steps wait in the queue, where a higher {@code priority} goes first. */
+  ViewScan createQueuedScan(
+      EntryDefinition definition,
+      List<PartitionTablets> partitions,
+      ViewScanner scanner,
+      long maxRunningStepCount,
+      DoubleSupplier priority) {
+    return new ViewScan(
+        definition,
+        partitions,
+        queue.createQueuedScanner(scanner, priority),
+        maxRunningStepCount,
+        store,
+        services,
+        buildExecutor);
   }
 
   private void copyOrScan(
@@ -134,11 +165,15 @@ final class BuildScheduler {
 
   /** Small partitions share a scan, and so one call to each node. */
   private void queueScans(List<CacheEntry.Claim> claims, ViewScanner scanner) {
+    if (claims.isEmpty()) {
+      return;
+    }
+    int maxPartitionCount = getMaxPartitionsPerScan(claims.getFirst().definition);
     int start = 0;
     for (int end = 1; end <= claims.size(); end++) {
       if (end == claims.size()
-          || end - start == getMaxPartitionsPerScan(claims.getFirst().definition)
-          || countFragments(claims.subList(start, end + 1)) > getMaxFragmentCount()) {
+          || end - start == maxPartitionCount
+          || countRows(claims.subList(start, end + 1)) > PartitionTablets.ROWS_PER_STEP) {
         queueScan(claims.subList(start, end), scanner);
         start = end;
       }
@@ -147,10 +182,23 @@ final class BuildScheduler {
 
   private void queueScan(List<CacheEntry.Claim> claims, ViewScanner scanner) {
     claims.forEach(claim -> store.beginScan(claim.getEntry()));
-    long fragmentCount = Math.min(countFragments(claims), getMaxFragmentCount());
+    DoubleSupplier priority =
+        () -> {
+          double maxPriority = 0;
+          for (CacheEntry.Claim claim : claims) {
+            maxPriority = Math.max(maxPriority, claim.getEntry().getBuildPriority());
+          }
+          return maxPriority;
+        };
     var _ =
-        runWithPermit(
-                fragmentCount, () -> scanEntries(claims, scanner, buildExecutor, fragmentCount))
+        scanEntries(
+                claims,
+                createQueuedScan(
+                    claims.getFirst().definition,
+                    listTablets(claims),
+                    scanner,
+                    queue.getMaxStepCountPerBuild(),
+                    priority))
             .whenComplete(
                 (_, _) -> {
                   for (CacheEntry.Claim claim : claims) {
@@ -160,22 +208,17 @@ final class BuildScheduler {
                 });
   }
 
-  /** One build leaves half of the permits to others. */
-  private long getMaxFragmentCount() {
-    return Math.ceilDiv(queue.getBudget().getLimit(), 2);
+  private static long countRows(List<CacheEntry.Claim> claims) {
+    return claims.stream().mapToLong(claim -> claim.tablets.estimateRowCount()).sum();
   }
 
-  private static long countFragments(List<CacheEntry.Claim> claims) {
-    return (long)
-        Math.ceil(
-            claims.stream().mapToDouble(claim -> claim.tablets.estimateFragmentCount()).sum());
+  private static List<PartitionTablets> listTablets(List<CacheEntry.Claim> claims) {
+    return claims.stream().map(claim -> claim.tablets).toList();
   }
 
   private CompletableFuture<Map<Long, EntryState>> scanEntries(
-      List<CacheEntry.Claim> claims, ViewScanner scanner, Executor executor, long fragmentCount) {
-    CompletableFuture<Map<Long, EntryState>> scan =
-        new ViewScan(claims.getFirst().definition, scanner, store, services, executor)
-            .computeStates(claims.stream().map(claim -> claim.tablets).toList(), fragmentCount);
+      List<CacheEntry.Claim> claims, ViewScan viewScan) {
+    CompletableFuture<Map<Long, EntryState>> scan = viewScan.computeStates();
     // The query that owns the claims of a single version abandons them when it ends.
     var _ = claims.getFirst().getState().thenRun(() -> scan.cancel(false));
     return scan.whenComplete(

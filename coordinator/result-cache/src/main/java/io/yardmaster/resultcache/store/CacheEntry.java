@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each state is a future, which never fails, and is empty if the state could not be computed. A
  * running build is the future of its version, and a later version is the future of the one before
- * it plus the deltas between them. So queries at any version share one build and each advance.
+ * it plus the deltas between them. An earlier version is the oldest one minus the deltas. So
+ * queries at any version share one build.
  */
 final class CacheEntry {
   /** The map's node, the statistics, the futures and the objects of a small state. */
@@ -66,6 +68,7 @@ final class CacheEntry {
   private long reservedBytes;
   private boolean hasAdvanced;
   private boolean isClosed;
+  private volatile double buildPriority;
   private MissCause dropCause = MissCause.FIRST_USE;
 
   CacheEntry(EntryKey key, EntryServices services) {
@@ -139,17 +142,23 @@ final class CacheEntry {
     return !versions.isEmpty() && reservedBytes == 0;
   }
 
-  /** Returns why a query at {@code version} finds no stored state. */
-  synchronized MissCause getMissCause(long version) {
-    if (versions.isEmpty()) {
-      return dropCause;
-    }
-    return canServe(version) ? MissCause.BUILDING : MissCause.OLDER_VERSION;
+  double getBuildPriority() {
+    return buildPriority;
+  }
+
+  /** Makes the entry's current build more urgent, because a query waits for it. */
+  synchronized void raiseBuildPriority(double amount) {
+    buildPriority += amount;
+  }
+
+  /** Returns why a query finds no stored state. */
+  synchronized MissCause getMissCause() {
+    return versions.isEmpty() ? dropCause : MissCause.BUILDING;
   }
 
   /** Returns whether {@code version} follows from a stored state or a running build. */
   synchronized boolean canServe(long version) {
-    return isMaintained() ? versions.floorKey(version) != null : versions.containsKey(version);
+    return isMaintained() || versions.containsKey(version);
   }
 
   /** Returns null if the entry has a state or a build that makes another build useless. */
@@ -158,6 +167,7 @@ final class CacheEntry {
       return null;
     }
     buckets = tablets.buckets();
+    buildPriority = 0;
     if (requested instanceof MaintainedDefinition(ViewDefinition view)) {
       inputColumns = view.getInputColumns();
       subscription = services.deltas().subscribe(key.partitionId());
@@ -181,20 +191,25 @@ final class CacheEntry {
       if (base != null && base.getKey() == version) {
         return base.getValue().state;
       }
-      if (base == null || !isMaintained()) {
+      if (!isMaintained()) {
         return completedFuture(Optional.empty());
       }
       columns = inputColumns;
-      hasAdvanced = true;
       next = new Version();
-      versions.put(version, next);
+      if (base == null) {
+        base = requireNonNull(versions.firstEntry());
+      } else {
+        hasAdvanced = true;
+        versions.put(version, next);
+      }
     }
 
     CompletableFuture<Optional<EntryState>> baseState = base.getValue().state;
+    if (version < base.getKey()) {
+      return revertState(baseState, readDeltas(version, base.getKey(), columns, maxCost));
+    }
     CompletableFuture<Optional<List<Delta>>> deltas =
-        (version - base.getKey()) * COST_PER_DELTA > maxCost
-            ? completedFuture(Optional.empty())
-            : services.deltas().readDeltas(key.partitionId(), base.getKey(), version, columns);
+        readDeltas(base.getKey(), version, columns, maxCost);
     Runnable advance =
         () ->
             completeVersion(
@@ -210,10 +225,11 @@ final class CacheEntry {
   }
 
   /**
-   * Drops the states if they serve {@code version}; later builds then use {@code newDefinition}.
+   * Drops the states unless they are newer than {@code version}; later builds then use {@code
+   * newDefinition}.
    */
   synchronized void replaceDefinition(long version, MaintainedDefinition newDefinition) {
-    if (canServe(version) && !isBuilding()) {
+    if (versions.floorKey(version) != null && !isBuilding()) {
       replacement = newDefinition;
       dropStates(MissCause.DEPLETED);
     }
@@ -280,6 +296,31 @@ final class CacheEntry {
       }
       versions.pollFirstEntry();
     }
+  }
+
+  private CompletableFuture<Optional<List<Delta>>> readDeltas(
+      long fromVersion, long toVersion, List<Column> columns, long maxCost) {
+    return (toVersion - fromVersion) * COST_PER_DELTA > maxCost
+        ? completedFuture(Optional.empty())
+        : services.deltas().readDeltas(key.partitionId(), fromVersion, toVersion, columns);
+  }
+
+  /** Returns the state before {@code deltas}. It is not stored, so a failure drops nothing. */
+  private CompletableFuture<Optional<EntryState>> revertState(
+      CompletableFuture<Optional<EntryState>> laterState,
+      CompletableFuture<Optional<List<Delta>>> deltas) {
+    return deltas.thenCompose(
+        changes ->
+            changes.isEmpty()
+                ? completedFuture(Optional.empty())
+                : laterState.thenApplyAsync(
+                    state ->
+                        state.map(
+                            later ->
+                                applyDeltas(
+                                    later,
+                                    Optional.of(Lists.transform(changes.get(), Delta::invert)))),
+                    services.executor()));
   }
 
   private @Nullable EntryState applyDeltas(EntryState state, Optional<List<Delta>> deltas) {

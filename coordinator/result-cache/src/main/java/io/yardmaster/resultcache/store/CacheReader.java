@@ -39,6 +39,8 @@ public final class CacheReader implements AutoCloseable {
   private final Map<EntryDefinition, List<CacheEntry.Claim>> unstartedClaims =
       new LinkedHashMap<>();
   private final List<CacheEntry.Claim> ownedClaims = new ArrayList<>();
+  private final List<CacheEntry> awaitedEntries = new ArrayList<>();
+  private long awaitedCost;
 
   CacheReader(
       EntryServices services,
@@ -77,6 +79,18 @@ public final class CacheReader implements AutoCloseable {
   }
 
   /**
+   * Finds out whether {@code candidate} has occurred on a peer, so that a plan is scanned once in
+   * the cluster, and not once on each coordinator. Await the future before {@link #handleMiss}.
+   */
+  public CompletableFuture<?> exchangeHistory(
+      List<EntryDefinition> candidate, PartitionTablets tablets) {
+    return scheduler.exchangeHistory(
+        List.copyOf(Lists.transform(candidate, EntryDefinition::getFingerprint)),
+        tablets.partition().tableId(),
+        image);
+  }
+
+  /**
    * Records a miss, and claims the entries of the candidate that is worth building, if any. {@link
    * #startBuilds} must follow.
    *
@@ -98,6 +112,8 @@ public final class CacheReader implements AutoCloseable {
     if (entries == null) {
       return null;
     }
+    awaitedEntries.addAll(entries);
+    awaitedCost += entries.size() * tablets.estimateScanCost();
     if (!hasClaim) {
       services.metrics().sharedBuilds.increment();
     }
@@ -106,6 +122,11 @@ public final class CacheReader implements AutoCloseable {
 
   /** Starts the builds of the entries that were claimed since the last call. */
   public void startBuilds() {
+    // The builds that answer the most queries for each scanned row go first.
+    awaitedEntries.forEach(entry -> entry.raiseBuildPriority(1.0 / awaitedCost));
+    awaitedEntries.clear();
+    awaitedCost = 0;
+
     unstartedClaims.forEach(
         (definition, claims) -> {
           if (definition instanceof MaintainedDefinition) {

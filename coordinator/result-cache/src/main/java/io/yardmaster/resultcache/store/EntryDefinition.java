@@ -2,9 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import com.google.common.hash.HashCode;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.protocol.PlanNode;
-import java.util.List;
+import io.yardmaster.resultcache.view.BuildPlan;
 
 /**
  * What an entry holds, whatever the partition and version. Immutable.
@@ -24,14 +22,7 @@ public interface EntryDefinition {
 
   HashCode getFingerprint();
 
-  /** Returns the fragment for any share of a partition's tablets. */
-  List<PlanNode> getBuildPlan();
-
-  List<DataType> getBuildTypes();
+  BuildPlan getBuildPlan();
 
   Builder createBuilder();
-
-  default long computePlanBytes() {
-    return getBuildPlan().stream().mapToLong(PlanNode::getSerializedSize).sum();
-  }
 }

@@ -2,6 +2,7 @@ package io.yardmaster.resultcache.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -11,6 +12,8 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.proto.AnnounceViewsReply;
+import io.yardmaster.resultcache.proto.AnnounceViewsRequest;
 import io.yardmaster.resultcache.proto.EntryId;
 import io.yardmaster.resultcache.proto.FetchEntryReply;
 import io.yardmaster.resultcache.proto.FetchEntryRequest;
@@ -20,6 +23,7 @@ import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,6 +31,11 @@ import java.util.stream.IntStream;
 
 /** Serves this coordinator's maintained entries to its peers. Thread-safe, and never blocks. */
 final class EntryServer {
+  static final RpcMethod<AnnounceViewsRequest, AnnounceViewsReply> ANNOUNCE_VIEWS =
+      new RpcMethod<>(
+          "result_cache.announce_views",
+          AnnounceViewsRequest.parser(),
+          AnnounceViewsReply.parser());
   static final RpcMethod<FindEntriesRequest, FindEntriesReply> FIND_ENTRIES =
       new RpcMethod<>(
           "result_cache.find_entries", FindEntriesRequest.parser(), FindEntriesReply.parser());
@@ -48,24 +57,41 @@ final class EntryServer {
   private static final Duration IMAGE_TIMEOUT = Duration.ofSeconds(2);
 
   private final EntryStore store;
+  private final BuildPolicy policy;
   private final DeltaSource deltas;
   private final MetadataView metadata;
   private final Executor executor;
 
-  EntryServer(EntryStore store, DeltaSource deltas, MetadataView metadata, Executor executor) {
+  EntryServer(
+      EntryStore store,
+      BuildPolicy policy,
+      DeltaSource deltas,
+      MetadataView metadata,
+      Executor executor) {
     this.store = store;
+    this.policy = policy;
     this.deltas = deltas;
     this.metadata = metadata;
     this.executor = executor;
   }
 
   void registerMethods(PeerServer server) {
+    server.register(ANNOUNCE_VIEWS, request -> completedFuture(recordViews(request)));
     server.register(FIND_ENTRIES, request -> completedFuture(findEntries(request)));
     server.register(FETCH_ENTRY, this::fetchEntry);
   }
 
   static int computeChecksum(ByteString state) {
     return Hashing.crc32c().hashBytes(state.asReadOnlyByteBuffer()).asInt();
+  }
+
+  private AnnounceViewsReply recordViews(AnnounceViewsRequest request) {
+    List<HashCode> fingerprints =
+        Lists.transform(
+            request.getFingerprintsList(), bytes -> HashCode.fromBytes(bytes.toByteArray()));
+    boolean wereKnown = policy.hasSeenViews(fingerprints, request.getTableId());
+    policy.recordSeenViews(fingerprints, request.getTableId());
+    return AnnounceViewsReply.newBuilder().setWereKnown(wereKnown).build();
   }
 
   private FindEntriesReply findEntries(FindEntriesRequest request) {
@@ -87,10 +113,13 @@ final class EntryServer {
     return metadata
         .awaitImage(image -> image.journalIndex() >= request.getJournalIndex(), IMAGE_TIMEOUT)
         .thenComposeAsync(
-            _ ->
-                findEntry(id, request.getIncludesWaitingBuilds())
-                    .orElseThrow(() -> createMissingEntryError(id))
-                    .getState(id.getVersion(), Long.MAX_VALUE),
+            _ -> {
+              CacheEntry entry =
+                  findEntry(id, request.getIncludesWaitingBuilds())
+                      .orElseThrow(() -> createMissingEntryError(id));
+              entry.raiseBuildPriority(request.getBuildPriority());
+              return entry.getState(id.getVersion(), Long.MAX_VALUE);
+            },
             executor)
         .thenApplyAsync(
             state -> encodeReply(id, state.orElseThrow(() -> createMissingEntryError(id))),

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 final class EntryVerifier {
   private static final Logger logger = LoggerFactory.getLogger(EntryVerifier.class);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
-  private static final int FRAGMENT_COUNT = 2;
+
+  private static final int MAX_RUNNING_STEP_COUNT = 2;
 
   private final CacheEnvironment environment;
   private final CacheMetrics metrics;
@@ -62,16 +63,14 @@ final class EntryVerifier {
         Duration.ofSeconds(scanCost / rowsPerSecond),
         () -> {
           var _ =
-              scheduler
-                  .runWithPermit(FRAGMENT_COUNT, () -> verifyEntry(entry))
-                  .whenComplete((_, _) -> start());
+              completedFuture(entry).thenCompose(this::verifyEntry).whenComplete((_, _) -> start());
         });
   }
 
   private CompletableFuture<?> verifyEntry(CacheEntry entry) {
     MetadataImage image = environment.newestImage().get();
     PartitionTablets tablets = entry.findTablets(image);
-    if (tablets == null || entry.isBuilding()) {
+    if (tablets == null || entry.isBuilding() || scheduler.hasBacklog()) {
       return completedFuture(false);
     }
     return entry
@@ -86,10 +85,13 @@ final class EntryVerifier {
   private CompletableFuture<Boolean> compareWithScan(
       ViewState state, PartitionTablets tablets, MetadataImage image) {
     return scheduler
-        .createScan(
+        .createQueuedScan(
             new MaintainedDefinition(state.getDefinition()),
-            environment.scannerFactory().apply(image))
-        .computeStates(List.of(tablets), FRAGMENT_COUNT)
+            List.of(tablets),
+            environment.scannerFactory().apply(image),
+            MAX_RUNNING_STEP_COUNT,
+            () -> 0)
+        .computeStates()
         .thenApply(
             scanned -> {
               if (state.isConsistentWith(

@@ -2,11 +2,9 @@ package io.yardmaster.resultcache.store;
 
 import com.google.common.hash.HashCode;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.ViewBuilder;
 import io.yardmaster.resultcache.view.ViewDefinition;
-import java.util.List;
 
 /** The definition of entries that hold the states of {@code view}. */
 public record MaintainedDefinition(ViewDefinition view) implements EntryDefinition {
@@ -16,13 +14,8 @@ public record MaintainedDefinition(ViewDefinition view) implements EntryDefiniti
   }
 
   @Override
-  public List<PlanNode> getBuildPlan() {
-    return view.getBuildPlan();
-  }
-
-  @Override
-  public List<DataType> getBuildTypes() {
-    return view.getBuildTypes();
+  public BuildPlan getBuildPlan() {
+    return new BuildPlan(view.getBuildPlan(), view.getBuildTypes());
   }
 
   @Override

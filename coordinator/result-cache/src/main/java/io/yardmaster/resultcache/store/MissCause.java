@@ -13,8 +13,7 @@ enum MissCause {
   DEPLETED,
   /** Another query has started the build. */
   BUILDING,
-  /** The query's version precedes the entry's. */
-  OLDER_VERSION,
+
   /** The entry would save less per byte than those that fill the memory. */
   NOT_WORTH_MEMORY,
   /** The misses have not yet cost as much as the build. */

@@ -2,8 +2,10 @@ package io.yardmaster.resultcache.store;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.metadata.Partition;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The tablets in {@code buckets} of a partition, at its visible version. */
@@ -11,8 +13,8 @@ public record PartitionTablets(Partition partition, IntList buckets) {
   /** Opening a tablet costs a node about as much as scanning this many rows. */
   private static final long ROWS_PER_OPENED_TABLET = 500;
 
-  /** A scan spreads to one more node for about this many rows. */
-  private static final double ROWS_PER_FRAGMENT = 100_000;
+  /** A scan of up to this many rows keeps about one core of one node busy. */
+  static final long ROWS_PER_STEP = 100_000;
 
   long getVersion() {
     return partition.visibleVersion();
@@ -27,15 +29,17 @@ public record PartitionTablets(Partition partition, IntList buckets) {
     return estimateRowsPerTablet() * buckets.size();
   }
 
-  /** Returns how many nodes a scan keeps busy. */
-  double estimateFragmentCount() {
-    return Math.min(buckets.size(), estimateScanCost() / ROWS_PER_FRAGMENT);
-  }
-
-  /** Returns parts that each keep at most {@code maxFragmentCount} nodes busy. */
-  List<PartitionTablets> splitBuckets(long maxFragmentCount) {
-    int partSize = (int) (buckets.size() * Math.min(1, maxFragmentCount / estimateFragmentCount()));
-    return Lists.partition(buckets, Math.max(1, partSize)).stream()
+  /**
+   * Returns parts of one tablet or at most {@link #ROWS_PER_STEP}. Neighboring buckets share their
+   * nodes, so the parts are in a scattered order.
+   */
+  List<PartitionTablets> splitIntoSteps() {
+    if (estimateRowCount() <= ROWS_PER_STEP) {
+      return List.of(this);
+    }
+    int partSize = (int) Math.max(1, ROWS_PER_STEP / estimateRowsPerTablet());
+    return Lists.partition(buckets, partSize).stream()
+        .sorted(Comparator.comparingInt(part -> HashCommon.mix(part.getFirst())))
         .map(part -> new PartitionTablets(partition, new IntArrayList(part)))
         .toList();
   }

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
+import io.yardmaster.resultcache.proto.AnnounceViewsRequest;
 import io.yardmaster.resultcache.proto.EntryId;
 import io.yardmaster.resultcache.proto.FetchEntryReply;
 import io.yardmaster.resultcache.proto.FetchEntryRequest;
@@ -25,8 +27,11 @@ import java.util.concurrent.Executor;
 
 /** Asks the {@link EntryServer} of every live peer, and copies from the first that has an entry. */
 final class PeerEntryCopier implements EntryCopier {
-  /** A peer that is paused delays a build by this much, until the master notices. */
-  private static final Duration FIND_TIMEOUT = Duration.ofMillis(200);
+  /** A query that may never recur waits for this call, and a lost reply costs only one scan. */
+  private static final Duration ANNOUNCE_TIMEOUT = Duration.ofMillis(300);
+
+  /** Above the delays of a peer that has just started, whose builds would otherwise be repeated. */
+  private static final Duration FIND_TIMEOUT = Duration.ofSeconds(2);
 
   /** It includes the peer's queue and scan. A peer that stops fails a probe much sooner. */
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
@@ -44,6 +49,38 @@ final class PeerEntryCopier implements EntryCopier {
   }
 
   @Override
+  public CompletableFuture<Boolean> announceViews(
+      List<HashCode> fingerprints, long tableId, MetadataImage image) {
+    if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
+      return completedFuture(false);
+    }
+    AnnounceViewsRequest request =
+        AnnounceViewsRequest.newBuilder()
+            .setTableId(tableId)
+            .addAllFingerprints(
+                Lists.transform(fingerprints, hash -> ByteString.copyFrom(hash.asBytes())))
+            .build();
+    CompletableFuture<Boolean> isKnown = new CompletableFuture<>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (String address : listPeerAddresses()) {
+      calls.add(
+          cluster
+              .peerHealth()
+              .callPeer(address, EntryServer.ANNOUNCE_VIEWS, request, ANNOUNCE_TIMEOUT)
+              .thenAccept(
+                  reply -> {
+                    if (reply.getWereKnown()) {
+                      isKnown.complete(true);
+                    }
+                  }));
+    }
+    var _ =
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> isKnown.complete(false));
+    return isKnown;
+  }
+
+  @Override
   public CompletableFuture<Map<CacheEntry.Claim, CompletableFuture<EntryState>>> startCopies(
       List<CacheEntry.Claim> claims, MetadataImage image) {
     if (!image.supports(Feature.RESULT_CACHE_COPIES)) {
@@ -58,8 +95,8 @@ final class PeerEntryCopier implements EntryCopier {
     for (String address : listPeerAddresses()) {
       searches.add(
           cluster
-              .peerClient()
-              .call(
+              .peerHealth()
+              .callPeer(
                   address,
                   EntryServer.FIND_ENTRIES,
                   request.setIncludesWaitingBuilds(isLowerAddress(address)).build(),
@@ -93,6 +130,7 @@ final class PeerEntryCopier implements EntryCopier {
         FetchEntryRequest.newBuilder()
             .setEntry(createEntryId(claim))
             .setIncludesWaitingBuilds(isLowerAddress(address))
+            .setBuildPriority(claim.getEntry().getBuildPriority())
             .setJournalIndex(image.journalIndex())
             .build();
     return cluster

@@ -1,7 +1,5 @@
 package io.yardmaster.resultcache.store;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -10,7 +8,6 @@ import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
@@ -58,7 +55,7 @@ public final class ResultCache {
 
   /** Starts a cache that has no peers. */
   public static ResultCache start(CacheEnvironment environment) {
-    return new ResultCache(environment, (_, _) -> completedFuture(Map.of())).startTimers();
+    return new ResultCache(environment, EntryCopier.NONE).startTimers();
   }
 
   /** Starts a cache that exchanges entries with the other coordinators of {@code cluster}. */
@@ -67,7 +64,7 @@ public final class ResultCache {
     Executor executor = environment.buildExecutor();
     ResultCache cache =
         new ResultCache(environment, new PeerEntryCopier(cluster, deltas, executor));
-    new EntryServer(cache.store, deltas, cluster.metadata(), executor)
+    new EntryServer(cache.store, cache.policy, deltas, cluster.metadata(), executor)
         .registerMethods(cluster.peerServer());
     return cache.startTimers();
   }

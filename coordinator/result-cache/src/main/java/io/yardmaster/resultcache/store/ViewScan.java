@@ -5,20 +5,26 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.yardmaster.admission.Reservation;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.resultcache.view.BuildPlan;
+import io.yardmaster.resultcache.view.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the states of one view over some partitions from the storage nodes. A large partition is
- * scanned a few tablets at a time, which bounds the cores and the memory that the nodes spend.
+ * Computes the states of one definition over some partitions from the storage nodes.
+ *
+ * <p>A view of a large partition is scanned in <i>steps</i> of about one node core each. The first
+ * step runs alone, and shows whether grouping on the nodes reduces the rows. If it does not, or if
+ * a node lacks the memory for it, the nodes stream their rows instead.
  */
 final class ViewScan {
   /** The failure of a scan whose state in one partition exceeds the limit. */
@@ -39,7 +45,9 @@ final class ViewScan {
   private static final long MAX_SINGLE_VERSION_BYTES = 4 << 20;
 
   private final EntryDefinition definition;
+  private final List<PartitionTablets> partitions;
   private final ViewScanner scanner;
+  private final long maxRunningStepCount;
   private final EntryStore store;
   private final CacheMetrics metrics;
   private final Executor executor;
@@ -51,16 +59,26 @@ final class ViewScan {
   private final Queue<List<PartitionTablets>> remainingSteps = new ArrayDeque<>();
   private final Reservation memory;
   private long reservedBytes;
-  private ViewScanner.@Nullable Scan scan;
+  private final Set<ViewScanner.Scan> runningSteps = new LinkedHashSet<>();
+  private BuildPlan plan;
+  private boolean isStreaming;
+  private boolean hasFinishedStep;
+  private long scannedRowCount;
+  private long mergedRowCount;
 
   ViewScan(
       EntryDefinition definition,
+      List<PartitionTablets> partitions,
       ViewScanner scanner,
+      long maxRunningStepCount,
       EntryStore store,
       EntryServices services,
       Executor workers) {
     this.definition = definition;
+    this.plan = definition.getBuildPlan();
+    this.partitions = partitions;
     this.scanner = scanner;
+    this.maxRunningStepCount = maxRunningStepCount;
     this.store = store;
     this.executor = MoreExecutors.newSequentialExecutor(workers);
     this.memory = new Reservation(services.memory());
@@ -72,59 +90,100 @@ final class ViewScan {
   }
 
   /** Returns the states by partition id. Cancelling the future ends the scan. Call it once. */
-  CompletableFuture<Map<Long, EntryState>> computeStates(
-      List<PartitionTablets> partitions, long maxFragmentCount) {
+  CompletableFuture<Map<Long, EntryState>> computeStates() {
     var _ = result.whenCompleteAsync((_, _) -> releaseResources(), executor);
-    runTask(
-        () -> {
-          partitions.forEach(
-              tablets -> builders.put(tablets.partition().id(), definition.createBuilder()));
-          if (partitions.size() == 1) {
-            for (PartitionTablets part : partitions.getFirst().splitBuckets(maxFragmentCount)) {
-              remainingSteps.add(List.of(part));
-            }
-          } else {
-            remainingSteps.add(partitions);
-          }
-          startNextStep();
-        });
+    runTask(this::startScan);
     return result;
   }
 
-  private void startNextStep() {
-    if (remainingSteps.isEmpty()) {
+  private void startScan() {
+    partitions.forEach(
+        tablets -> builders.put(tablets.partition().id(), definition.createBuilder()));
+    if (partitions.size() == 1 && definition instanceof MaintainedDefinition) {
+      partitions.getFirst().splitIntoSteps().forEach(step -> remainingSteps.add(List.of(step)));
+    } else {
+      remainingSteps.add(partitions);
+    }
+    startSteps();
+  }
+
+  private void startSteps() {
+    while (!remainingSteps.isEmpty()
+        && runningSteps.size() < (hasFinishedStep ? maxRunningStepCount : 1)) {
+      List<PartitionTablets> tablets = remainingSteps.remove();
+      long scanCost = tablets.stream().mapToLong(PartitionTablets::estimateScanCost).sum();
+      scannedRowCount += scanCost;
+      metrics.scannedRows.increment((double) scanCost);
+      ViewScanner.Scan step = scanner.startScan(plan, tablets);
+      runningSteps.add(step);
+      fetchRows(step);
+    }
+    if (runningSteps.isEmpty()) {
       Map<Long, EntryState> states =
           Map.copyOf(Maps.transformValues(builders, EntryDefinition.Builder::finish));
       releaseResources();
       result.complete(states);
-    } else {
-      List<PartitionTablets> step = remainingSteps.remove();
-      step.forEach(tablets -> metrics.scannedRows.increment((double) tablets.estimateScanCost()));
-      scan = scanner.startScan(definition, step);
-      fetchRows(scan);
     }
   }
 
   private void fetchRows(ViewScanner.Scan step) {
-    CompletableFuture<Optional<Iterator<ViewScanner.PartitionRows>>> fetch = step.fetchRows();
-    var _ = fetch.whenComplete((_, _) -> runTask(() -> handleRows(step, fetch.join())));
+    var _ =
+        step.fetchRows()
+            .whenComplete(
+                (rows, failure) ->
+                    runTask(
+                        () -> {
+                          if (!runningSteps.contains(step)) {
+                            return;
+                          }
+                          if (failure != null) {
+                            handleFailure(failure);
+                          } else if (rows.isPresent()) {
+                            fetchRows(step); // The node produces its next page during the merge.
+                            rows.get().forEachRemaining(this::addRows);
+                          } else {
+                            finishStep(step);
+                          }
+                        }));
   }
 
-  private void handleRows(
-      ViewScanner.Scan step, Optional<Iterator<ViewScanner.PartitionRows>> rows) {
-    if (rows.isPresent()) {
-      rows.get().forEachRemaining(this::addRows);
-      fetchRows(step);
-    } else {
-      step.close();
-      startNextStep();
+  private void finishStep(ViewScanner.Scan step) {
+    runningSteps.remove(step);
+    step.close();
+    if (!hasFinishedStep
+        && !remainingSteps.isEmpty()
+        && definition instanceof MaintainedDefinition(ViewDefinition view)
+        && view.prefersStreaming(scannedRowCount, mergedRowCount)) {
+      var _ = trySwitchToStreaming();
     }
+    hasFinishedStep = true;
+    startSteps();
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (YardmasterException.from(failure).getCode() == ErrorCode.MEMORY_LIMIT
+        && trySwitchToStreaming()) {
+      releaseResources(); // Some rows of the failed step may have been merged.
+      startScan();
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private boolean trySwitchToStreaming() {
+    if (isStreaming || !(definition instanceof MaintainedDefinition(ViewDefinition view))) {
+      return false;
+    }
+    plan = view.createStreamingPlan();
+    isStreaming = true;
+    return true;
   }
 
   private void addRows(ViewScanner.PartitionRows rows) {
     EntryDefinition.Builder builder = requireNonNull(builders.get(rows.partitionId()));
     long previousBytes = builder.getRetainedBytes();
-    builder.addBatch(rows.rows());
+    builder.addBatch(plan.conversion().apply(rows.rows()));
+    mergedRowCount += rows.rows().getRowCount();
     metrics.mergedRows.increment(rows.rows().getRowCount());
     long byteCount = builder.getRetainedBytes();
     if (byteCount > maxBuilderBytes) {
@@ -151,9 +210,9 @@ final class ViewScan {
   private void releaseResources() {
     builders.clear();
     memory.release();
-    if (scan != null) {
-      scan.close();
-      scan = null;
-    }
+    reservedBytes = 0;
+    remainingSteps.clear();
+    runningSteps.forEach(ViewScanner.Scan::close);
+    runningSteps.clear();
   }
 }

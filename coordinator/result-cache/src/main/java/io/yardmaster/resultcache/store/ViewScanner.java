@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.store;
 
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.resultcache.view.BuildPlan;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -24,5 +25,5 @@ public interface ViewScanner {
   /** Rows that the build plan returned for one partition. */
   record PartitionRows(long partitionId, Batch rows) {}
 
-  Scan startScan(EntryDefinition definition, List<PartitionTablets> partitions);
+  Scan startScan(BuildPlan plan, List<PartitionTablets> partitions);
 }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ViewDefinition {
   private static final long HEAP_BYTES_PER_PLAN_BYTE = 28;
 
+  /** With fewer rows in a group, a node's hash table costs more than it saves. */
+  private static final long MIN_ROWS_PER_GROUP = 8;
+
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
   private final RowLayout layout;
@@ -64,6 +67,20 @@ public final class ViewDefinition {
   /** Returns the fragment for any share of the tablets. Its scans all have replicas_index 0. */
   public List<PlanNode> getBuildPlan() {
     return truncation == null ? queryPlan : TruncatedScan.createPlan(query, truncation);
+  }
+
+  /** Returns an alternative to {@link #getBuildPlan}. One builder can take the rows of both. */
+  public BuildPlan createStreamingPlan() {
+    return StreamingScan.createPlan(query);
+  }
+
+  /**
+   * Returns whether {@link #createStreamingPlan} is the cheaper plan, given how many rows {@link
+   * #getBuildPlan} has read and returned. It never is with a truncation, for which the builder
+   * sorts.
+   */
+  public boolean prefersStreaming(long scannedRowCount, long returnedRowCount) {
+    return truncation == null && returnedRowCount * MIN_ROWS_PER_GROUP > scannedRowCount;
   }
 
   /** Returns the types of the rows of {@link #getBuildPlan}. */

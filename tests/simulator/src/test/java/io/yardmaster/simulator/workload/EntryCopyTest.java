@@ -15,7 +15,6 @@ import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.MaintainedDefinition;
 import io.yardmaster.resultcache.store.PartitionTablets;
-import io.yardmaster.resultcache.store.ViewScanner;
 import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.Measure;
 import io.yardmaster.resultcache.view.ViewInput;
@@ -25,19 +24,25 @@ import io.yardmaster.resultcache.view.ViewState;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Cache entries that coordinators copy from each other, without random faults. */
 class EntryCopyTest extends ScriptedFixture {
-  @Test
-  void scansOnceWhenAllCoordinatorsMissInTheSameInstant() {
+  private MetadataImage image;
+  private PartitionTablets tablets;
+  private ViewLookup lookup;
+  private List<List<EntryDefinition>> candidates;
+
+  @BeforeEach
+  void planRowCount() {
     scheduler.runFor(STEP);
-    MetadataImage image = cluster.getCommittedImage();
+    image = cluster.getCommittedImage();
     Partition partition = Iterables.getOnlyElement(image.partitions().values());
-    PartitionTablets tablets = new PartitionTablets(partition, IntList.of(0));
+    tablets = new PartitionTablets(partition, IntList.of(0));
     Column column = image.getTableOf(partition).definition().getColumns(0).getColumn();
     Measure rowCount = new Measure(PlanNode.Aggregate.Function.COUNT, List.of());
-    ViewLookup lookup =
+    lookup =
         ViewPlanner.forAggregate(
                 ViewInput.ofScan(List.of(column)),
                 List.of(),
@@ -45,34 +50,56 @@ class EntryCopyTest extends ScriptedFixture {
                 /* isAppendOnly= */ true)
             .listCandidates(List.of(), List.of())
             .getFirst();
+    candidates = List.of(Lists.transform(lookup.getViews(), MaintainedDefinition::new));
+  }
 
-    List<CacheRead> reads =
-        cluster.getCoordinators().stream()
-            .map(host -> missTwice(host.getServices(), image, lookup, tablets))
-            .toList();
+  @Test
+  void copiesAtTheFirstMissWhatAPeerHasBuilt() {
+    var _ = missTwice(cluster.getCoordinators().getFirst().getServices());
     scheduler.runFor(STEP);
 
-    for (CacheRead read : reads) {
-      assertThat(read.states().getFirst()).isDone();
-      ViewState state = read.states().getFirst().join().orElseThrow().getViewState();
-      assertThat(((Answer.Rows) lookup.computeAnswer(List.of(state))).rows().getRow(0))
-          .containsExactly(1L);
+    try (CacheReader reader = openReader(cluster.getCoordinators().getLast().getServices())) {
+      var _ = reader.exchangeHistory(candidates.getFirst(), tablets);
+      scheduler.runFor(STEP);
+      CacheRead read = reader.handleMiss(candidates, tablets, /* awaitsBuild= */ true);
+      reader.startBuilds();
+      scheduler.runFor(STEP);
+
+      assertHasOneRow(requireNonNull(read));
     }
     assertThat(scheduler.getCounters().count("node call: EXECUTE_FRAGMENT")).isEqualTo(1);
   }
 
+  @Test
+  void scansOnceWhenAllCoordinatorsMissInTheSameInstant() {
+    List<CacheRead> reads =
+        cluster.getCoordinators().stream().map(host -> missTwice(host.getServices())).toList();
+    scheduler.runFor(STEP);
+
+    reads.forEach(this::assertHasOneRow);
+    assertThat(scheduler.getCounters().count("node call: EXECUTE_FRAGMENT")).isEqualTo(1);
+  }
+
+  private void assertHasOneRow(CacheRead read) {
+    assertThat(read.states().getFirst()).isDone();
+    ViewState state = read.states().getFirst().join().orElseThrow().getViewState();
+    assertThat(((Answer.Rows) lookup.computeAnswer(List.of(state))).rows().getRow(0))
+        .containsExactly(1L);
+  }
+
+  private CacheReader openReader(CoordinatorHost.Services services) {
+    return services
+        .cache()
+        .openReader(
+            image,
+            DispatchingViewScanner.createDetached(
+                services.dispatcher(), services.clientLoop(), image));
+  }
+
   /** A view is built at its second miss. */
-  private static CacheRead missTwice(
-      CoordinatorHost.Services services,
-      MetadataImage image,
-      ViewLookup lookup,
-      PartitionTablets tablets) {
-    ViewScanner scanner =
-        DispatchingViewScanner.createDetached(services.dispatcher(), services.clientLoop(), image);
-    List<List<EntryDefinition>> candidates =
-        List.of(Lists.transform(lookup.getViews(), MaintainedDefinition::new));
-    try (CacheReader first = services.cache().openReader(image, scanner);
-        CacheReader second = services.cache().openReader(image, scanner)) {
+  private CacheRead missTwice(CoordinatorHost.Services services) {
+    try (CacheReader first = openReader(services);
+        CacheReader second = openReader(services)) {
       assertThat(first.handleMiss(candidates, tablets, /* awaitsBuild= */ true)).isNull();
       CacheRead read = second.handleMiss(candidates, tablets, /* awaitsBuild= */ true);
       second.startBuilds();
