@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -88,6 +90,32 @@ class ValueRouteTest {
       compareWrites(table, reference, type, values);
     }
     assertThat(differences).as("type=%s, seed=%d", type.sql, SEED).isEmpty();
+  }
+
+  /** MariaDB lacks these types, or prints fewer digits. A route may refuse what another rounds. */
+  @ParameterizedTest
+  @CsvSource({"BOOLEAN, 1", "FLOAT, 10", "LARGEINT, 39"})
+  void routesThatAcceptValueStoreTheSame(String type, int maxDigitCount) throws SQLException {
+    SplittableRandom random = new SplittableRandom(SEED + type.hashCode());
+    List<InputValue> values =
+        Stream.generate(() -> InputValue.generateNumber(random, maxDigitCount))
+            .limit(VALUE_COUNT)
+            .toList();
+    Map<Integer, String> firstStored = new HashMap<>();
+    try (RouteTable table = new RouteTable(TestCluster.getShared().getClient(0), type)) {
+      for (WriteRoute route : WriteRoute.values()) {
+        table
+            .writeValues(route, values)
+            .forEach(
+                (id, stored) ->
+                    compareOutcome(
+                        route + " of " + values.get(id).toSql(),
+                        stored,
+                        firstStored.computeIfAbsent(id, _ -> stored)));
+      }
+    }
+    assertThat(firstStored).isNotEmpty();
+    assertThat(differences).as("type=%s, seed=%d", type, SEED).isEmpty();
   }
 
   private static void fillReference(Connection reference, ColumnType type, List<InputValue> values)
