@@ -7,6 +7,7 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,7 +47,7 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
                           .orElse("a dropped table"),
                       result.txnId(),
                       result.state(),
-                      describeRemedy(catalog)));
+                      describeRemedy(result, catalog)));
     };
   }
 
@@ -56,11 +57,14 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
         result.state(),
         result.duplicate(),
         "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
-            .formatted(subject, describeRemedy(catalog)),
+            .formatted(subject, describeRemedy(result, catalog)),
         result.times());
   }
 
-  private String describeRemedy(Catalog catalog) {
+  private String describeRemedy(LoadResult earlier, Catalog catalog) {
+    if (earlier.state() != TransactionState.VISIBLE) {
+      return "That load is unfinished, so use another label";
+    }
     Database database = catalog.databases().get(request.table().databaseId());
     return database == null
         ? "The database was dropped"

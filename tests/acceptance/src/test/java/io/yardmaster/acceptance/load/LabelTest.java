@@ -30,6 +30,15 @@ class LabelTest {
   }
 
   @Test
+  void precommittedLabelOfAnotherTableGetsNoAdviceToCleanIt() {
+    createTable("u");
+    database.loadRows("t", "2", "label:day-2", "two_phase_commit:true");
+
+    database.assertLoadFails("That load is unfinished", "u", "2", "label:day-2");
+    database.commitLabel("day-2");
+  }
+
+  @Test
   void labelOfPurgedTableFailsLoadUntilItIsCleaned() {
     createTable("u");
     database.loadRows("u", "1", "label:kept");
