@@ -72,25 +72,19 @@ enum RowFormat {
       ByteBuf output, Vector[] columns, List<ColumnType> types, int row, CharacterSet characterSet);
 
   private static void writeText(ByteBuf output, Vector column, int row, CharacterSet characterSet) {
-    if (!Types.isString(column.getType())) {
-      WireFormat.writeLengthEncoded(output, formatValue(column, row).getBytes(UTF_8));
+    if (Types.isInteger(column.getType())) {
+      WireFormat.writeIntegerText(output, column.getLong(row));
+    } else if (!Types.isString(column.getType())) {
+      WireFormat.writeLengthEncoded(output, requireNonNull(column.getText(row)).getBytes(UTF_8));
     } else if (characterSet == CharacterSet.UTF8MB4) {
       int length = column.getStringLength(row);
       WireFormat.writeLength(output, length);
       output.writeBytes(column.getStringBytes(), column.getStringOffset(row), length);
     } else {
-      ByteBuffer bytes = characterSet.encodeValue(formatValue(column, row));
+      ByteBuffer bytes = characterSet.encodeValue(column.getString(row));
       WireFormat.writeLength(output, bytes.remaining());
       output.writeBytes(bytes);
     }
-  }
-
-  /** Integers are most values of a large result, and need no boxing. */
-  private static String formatValue(Vector column, int row) {
-    return switch (column.getType().getKind()) {
-      case TINYINT, SMALLINT, INT, BIGINT -> Long.toString(column.getLong(row));
-      default -> requireNonNull(column.getText(row));
-    };
   }
 
   /** Removes the trailing zeros beyond the column's precision, and never any other digit. */

@@ -45,6 +45,24 @@ final class WireFormat {
     output.writeBytes(bytes);
   }
 
+  /** Writes the length and the decimal digits of {@code value} to a heap buffer. */
+  static void writeIntegerText(ByteBuf output, long value) {
+    int length = value < 0 ? 2 : 1;
+    for (long rest = value / 10; rest != 0; rest /= 10) {
+      length++;
+    }
+    int start = output.writeByte(length).ensureWritable(length).writerIndex();
+    byte[] bytes = output.writerIndex(start + length).array();
+    int offset = output.arrayOffset() + start;
+    long rest = value;
+    for (int index = offset + length - 1; index >= offset; index--, rest /= 10) {
+      bytes[index] = (byte) ('0' + Math.abs(rest % 10));
+    }
+    if (value < 0) {
+      bytes[offset] = '-';
+    }
+  }
+
   static ByteBuf readLengthEncoded(ByteBuf input) {
     long length = readLength(input);
     Objects.checkFromIndexSize(0, length, input.readableBytes());
