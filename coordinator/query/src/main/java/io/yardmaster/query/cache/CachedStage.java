@@ -21,6 +21,7 @@ import io.yardmaster.resultcache.store.EntryDefinition;
 import io.yardmaster.resultcache.store.EntryState;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
@@ -131,7 +132,7 @@ public final class CachedStage {
         answers.clear();
         return;
       }
-      found.forEach(this::computeAnswer);
+      computeAnswers(found);
       pending = listMisses(found);
     }
   }
@@ -209,6 +210,23 @@ public final class CachedStage {
               Lists.transform(partitions, PartitionRead::getViewStates));
     } catch (EngineException _) {
       return false; // A sum may overflow only in the order in which the states add it up.
+    }
+  }
+
+  /** One answer for all partitions has each group once, which spares the operators above. */
+  private void computeAnswers(List<PartitionRead> found) {
+    List<PartitionRead> hits = new ArrayList<>(found);
+    hits.removeIf(partition -> partition.states == null);
+    Batch rows =
+        hits.size() < 2
+            ? null
+            : StateAggregator.tryCombineAnswers(
+                Lists.transform(hits, PartitionRead::getLookup),
+                Lists.transform(hits, PartitionRead::getViewStates));
+    if (rows == null) {
+      hits.forEach(this::computeAnswer);
+    } else {
+      addAnswer(rows);
     }
   }
 
