@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * replaced when one fails.
  */
 final class PlanCache {
-  private static final int BYTES_PER_NODE = 100;
+
   private static final int BYTES_PER_ENTRY = 1_000;
 
   private final Cache<TextKey, BitSet> variableArguments;
@@ -73,17 +73,14 @@ final class PlanCache {
     long stringBytes =
         Stream.concat(
                 key.arguments().stream(), template.slots().stream().map(Slots.Slot::plannedValue))
-            .mapToLong(part -> part instanceof Constant(_, String text) ? estimateBytes(text) : 0)
+            .mapToLong(
+                part ->
+                    part instanceof Constant(_, String text) ? PlanTemplate.estimateBytes(text) : 0)
             .sum();
-    return Ints.saturatedCast(
-        estimateBytes(key.text()) + stringBytes + template.countNodes() * BYTES_PER_NODE);
+    return Ints.saturatedCast(estimateBytes(key.text()) + stringBytes + template.estimateBytes());
   }
 
   private static long estimateBytes(TextKey key) {
-    return BYTES_PER_ENTRY + key.segments().stream().mapToLong(PlanCache::estimateBytes).sum();
-  }
-
-  private static long estimateBytes(String text) {
-    return BYTES_PER_NODE + (long) Character.BYTES * text.length();
+    return BYTES_PER_ENTRY + key.segments().stream().mapToLong(PlanTemplate::estimateBytes).sum();
   }
 }

@@ -13,6 +13,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ record PlanTemplate(
     List<ResultColumn> columns,
     List<Slots.Slot> slots,
     List<RelationDependency> dependencies) {
+  private static final long BYTES_PER_NODE = 100;
 
   /** Returns the plan for the values that the template was made with. */
   QueryPlan instantiate(ZoneId timeZone) {
@@ -69,23 +71,34 @@ record PlanTemplate(
     return indexes;
   }
 
-  /** Returns the number of operators, columns and expression nodes. */
-  long countNodes() {
-    return countNodes(root);
+  /** Estimates the heap size of the operators, columns and expressions. */
+  long estimateBytes() {
+    return estimateBytes(root);
   }
 
-  private static long countNodes(LogicalPlan plan) {
+  static long estimateBytes(String text) {
+    return BYTES_PER_NODE + (long) Character.BYTES * text.length();
+  }
+
+  private static long estimateBytes(LogicalPlan plan) {
     Stream<Expr> expressions =
         switch (plan) {
           case LogicalPlan.Scan scan -> Stream.ofNullable(scan.predicate());
           case LogicalPlan.Filter filter -> Stream.of(filter.predicate());
           case LogicalPlan.Join join -> Stream.ofNullable(join.residual());
           case LogicalPlan.Project project -> project.expressions().stream();
+          case LogicalPlan.Values values
+              when values.rows() instanceof Collection<List<Constant>> rows ->
+              rows.stream().flatMap(List::stream);
           default -> Stream.empty();
         };
-    return 1
-        + plan.types().size()
-        + expressions.<Expr>mapMulti(Expr::forEachNode).count()
-        + plan.getInputs().stream().mapToLong(PlanTemplate::countNodes).sum();
+    return BYTES_PER_NODE * (1 + plan.types().size())
+        + expressions
+            .<Expr>mapMulti(Expr::forEachNode)
+            .mapToLong(
+                node ->
+                    node instanceof Constant(_, String text) ? estimateBytes(text) : BYTES_PER_NODE)
+            .sum()
+        + plan.getInputs().stream().mapToLong(PlanTemplate::estimateBytes).sum();
   }
 }
