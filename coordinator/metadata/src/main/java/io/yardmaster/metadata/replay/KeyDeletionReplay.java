@@ -1,20 +1,34 @@
 package io.yardmaster.metadata.replay;
 
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps a deletion from taking effect between a partial update's lookup and its commit, where the
  * update would create the key again without its omitted columns. Other writes do not conflict.
  */
 record KeyDeletionReplay(MetadataDelta delta) {
-  boolean hasConflict(PartitionWrite write) {
-    return (write.getKeysReadIndex() > 0 && hasUnreadDeletion(write))
-        || (write.getDeletesKeys()
-            && delta
-                .streamWrites(write.getPartitionId(), TransactionState.PRECOMMITTED)
-                .anyMatch(pending -> pending.getKeysReadIndex() > 0));
+  Optional<PartitionWrite> findConflictingWrite(Commit commit) {
+    long tableId = commit.getTableId();
+    LongPredicate hasPendingUpdate =
+        delta.indexWrites(
+            tableId, TransactionState.PRECOMMITTED, write -> write.getKeysReadIndex() > 0);
+    LongPredicate hasPendingDeletion =
+        delta
+            .indexWrites(tableId, TransactionState.PRECOMMITTED, PartitionWrite::getDeletesKeys)
+            .or(
+                delta.indexWrites(
+                    tableId, TransactionState.COMMITTED, PartitionWrite::getDeletesKeys));
+    return commit.getPartitionsList().stream()
+        .filter(
+            write ->
+                hasUnreadDeletion(write, hasPendingDeletion)
+                    || (write.getDeletesKeys() && hasPendingUpdate.test(write.getPartitionId())))
+        .findFirst();
   }
 
   void markVisible(PartitionWrite write) {
@@ -25,14 +39,10 @@ record KeyDeletionReplay(MetadataDelta delta) {
     }
   }
 
-  private boolean hasUnreadDeletion(PartitionWrite write) {
+  private boolean hasUnreadDeletion(PartitionWrite write, LongPredicate hasPendingDeletion) {
     long partitionId = write.getPartitionId();
-    return delta.getPartition(partitionId).writes().lastDeletionIndex() > write.getKeysReadIndex()
-        || delta
-            .streamWrites(partitionId, TransactionState.PRECOMMITTED)
-            .anyMatch(PartitionWrite::getDeletesKeys)
-        || delta
-            .streamWrites(partitionId, TransactionState.COMMITTED)
-            .anyMatch(PartitionWrite::getDeletesKeys);
+    return write.getKeysReadIndex() > 0
+        && (delta.getPartition(partitionId).writes().lastDeletionIndex() > write.getKeysReadIndex()
+            || hasPendingDeletion.test(partitionId));
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.replay;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.FormatMethod;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -18,8 +19,12 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -78,13 +83,28 @@ final class MetadataDelta {
     return toImage().getPartition(partitionId);
   }
 
-  /** Returns what the unfinished transactions in {@code state} write into the partition. */
-  Stream<PartitionWrite> streamWrites(long partitionId, TransactionState state) {
+  /** Returns what the unfinished transactions in {@code state} write into the table. */
+  Stream<PartitionWrite> streamWrites(long tableId, TransactionState state) {
     return transactions.values().stream()
         .map(UnfinishedTransaction::getStatus)
-        .filter(status -> status.getState() == state)
-        .flatMap(status -> status.getPartitionsList().stream())
-        .filter(write -> write.getPartitionId() == partitionId);
+        .filter(status -> status.getTableId() == tableId && status.getState() == state)
+        .flatMap(status -> status.getPartitionsList().stream());
+  }
+
+  /**
+   * Returns a test of whether a partition id has one of {@link #streamWrites} that satisfies {@code
+   * filter}. Only its first use visits the transactions.
+   */
+  LongPredicate indexWrites(
+      long tableId, TransactionState state, Predicate<PartitionWrite> filter) {
+    Supplier<Set<Long>> partitionIds =
+        Suppliers.memoize(
+            () ->
+                streamWrites(tableId, state)
+                    .filter(filter)
+                    .map(PartitionWrite::getPartitionId)
+                    .collect(Collectors.toSet()));
+    return partitionId -> partitionIds.get().contains(partitionId);
   }
 
   void putPartition(Partition partition) {

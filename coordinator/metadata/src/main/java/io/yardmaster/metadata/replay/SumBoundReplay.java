@@ -8,6 +8,7 @@ import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Keeps each partition's bound of its stored sums, which nodes would let wrap (R4). */
@@ -17,13 +18,15 @@ record SumBoundReplay(MetadataDelta delta) {
    * but cannot read the rows of a pre-committed load.
    */
   Optional<PartitionWrite> findUncheckedWrite(Commit commit) {
+    LongPredicate hasPrecommit =
+        delta.indexWrites(commit.getTableId(), TransactionState.PRECOMMITTED, _ -> true);
     return streamSumWrites(commit)
         .filter(
             write -> delta.getPartition(write.getPartitionId()).mayOverflowSum(write.getSumBound()))
         .filter(
             write ->
                 !wasRead(commit, write.getPartitionId())
-                    || streamPrecommits(write.getPartitionId()).findAny().isPresent())
+                    || hasPrecommit.test(write.getPartitionId()))
         .findFirst();
   }
 
@@ -55,7 +58,9 @@ record SumBoundReplay(MetadataDelta delta) {
     if (!partition.hasSumBound() && partition.committedVersion() == command.getVersion()) {
       putBound(
           partition,
-          streamPrecommits(partition.id())
+          delta
+              .streamWrites(partition.tableId(), TransactionState.PRECOMMITTED)
+              .filter(write -> write.getPartitionId() == partition.id())
               .mapToDouble(PartitionWrite::getSumBound)
               .reduce(command.getSumBound(), (total, bound) -> Math.nextUp(total + bound)));
     }
@@ -68,10 +73,6 @@ record SumBoundReplay(MetadataDelta delta) {
   private Stream<PartitionWrite> streamSumWrites(Commit commit) {
     return commit.getPartitionsList().stream()
         .filter(write -> write.getSumBound() > 0 && delta.toImage().supports(Feature.SUM_BOUNDS));
-  }
-
-  private Stream<PartitionWrite> streamPrecommits(long partitionId) {
-    return delta.streamWrites(partitionId, TransactionState.PRECOMMITTED);
   }
 
   private static boolean wasRead(Commit commit, long partitionId) {

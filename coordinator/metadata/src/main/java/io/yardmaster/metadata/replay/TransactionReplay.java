@@ -212,9 +212,8 @@ record TransactionReplay(MetadataDelta delta) {
   }
 
   private Optional<Refusal> findDeletionConflict(Commit commit) {
-    return commit.getPartitionsList().stream()
-        .filter(new KeyDeletionReplay(delta)::hasConflict)
-        .findFirst()
+    return new KeyDeletionReplay(delta)
+        .findConflictingWrite(commit)
         .flatMap(
             write ->
                 refuse(
