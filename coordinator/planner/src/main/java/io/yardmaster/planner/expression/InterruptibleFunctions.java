@@ -16,8 +16,6 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -33,11 +31,6 @@ public final class InterruptibleFunctions {
 
   private static final double MAX_STEP_COUNT = 1L << 37;
   private static final int STEPS_PER_REGEXP_STATE = 16;
-
-  /** The engine refuses a regular expression that is longer with its repetitions written out. */
-  private static final int MAX_REGEXP_STATE_COUNT = 10_000;
-
-  private static final Pattern REPETITION_COUNT = Pattern.compile("(\\d{1,4}),?}");
 
   /** Their first two arguments are a text and a pattern, in either order. */
   private static final ImmutableSet<String> SEARCH_FUNCTIONS =
@@ -116,9 +109,10 @@ public final class InterruptibleFunctions {
     int firstBytes = arguments.getColumn(0).getStringLength(row);
     int secondBytes = arguments.getColumn(1).getStringLength(row);
     double stepCount =
-        firstBytes
+        (double) firstBytes
             * (function.startsWith("regexp_")
-                ? STEPS_PER_REGEXP_STATE * estimateStateCount(arguments.getColumn(1).getString(row))
+                ? STEPS_PER_REGEXP_STATE
+                    * RegexpSize.boundStateCount(arguments.getColumn(1).getString(row))
                 : secondBytes);
     if (stepCount > MAX_STEP_COUNT) {
       throw new YardmasterException(
@@ -130,16 +124,5 @@ public final class InterruptibleFunctions {
     return function.equals("regexp_replace")
         ? stepCount + (double) firstBytes * firstBytes
         : stepCount;
-  }
-
-  /** Assumes that all counted repetitions are nested. */
-  private static double estimateStateCount(String regexp) {
-    double stateCount = regexp.length();
-    if (regexp.indexOf('}') >= 0) {
-      for (Matcher count = REPETITION_COUNT.matcher(regexp); count.find(); ) {
-        stateCount *= Integer.parseInt(count.group(1)) + 1;
-      }
-    }
-    return Math.min(stateCount, MAX_REGEXP_STATE_COUNT);
   }
 }

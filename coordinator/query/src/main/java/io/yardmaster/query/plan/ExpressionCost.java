@@ -4,9 +4,8 @@ import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.planner.expression.RegexpSize;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * What the engine needs to evaluate the expressions of one operator. It limits one function's
@@ -19,9 +18,7 @@ final class ExpressionCost {
   private static final int MAX_VECTOR_BYTES = 4 * Types.MAX_STRING_BYTES;
 
   private static final int LIKE_BYTES_PER_CHARACTER = 1 + Integer.BYTES;
-  private static final int REGEXP_BYTES_PER_CHARACTER = 128;
-  private static final int MAX_EXPANDED_REGEXP_LENGTH = 10_000;
-  private static final Pattern REPETITION_COUNT = Pattern.compile("(\\d{1,5}),?}");
+  private static final int REGEXP_BYTES_PER_STATE = 128;
 
   /** Two bounds on the same memory: one for each row, and one from the engine's own limits. */
   private record Memory(long bytesPerRow, long maxBytes) {
@@ -142,24 +139,14 @@ final class ExpressionCost {
         patternBytes += LIKE_BYTES_PER_CHARACTER * lengths[1];
       }
       case "regexp_like", "regexp_extract", "regexp_replace" -> {
-        long expandedLength = boundExpandedLength(call.arguments().get(1));
-        stepsPerRow += lengths[0] * expandedLength;
-        patternBytes += REGEXP_BYTES_PER_CHARACTER * expandedLength;
+        long stateCount =
+            call.arguments().get(1) instanceof Expr.Constant(var _, String regexp)
+                ? RegexpSize.boundStateCount(regexp)
+                : RegexpSize.MAX_STATE_COUNT;
+        stepsPerRow += lengths[0] * stateCount;
+        patternBytes += REGEXP_BYTES_PER_STATE * stateCount;
       }
       default -> {}
     }
-  }
-
-  /** Bounds the length of a regular expression with its counted repetitions written out. */
-  private static long boundExpandedLength(Expr pattern) {
-    if (!(pattern instanceof Expr.Constant(var _, String text))) {
-      return MAX_EXPANDED_REGEXP_LENGTH;
-    }
-    long length = text.length();
-    Matcher repetition = REPETITION_COUNT.matcher(text);
-    while (length < MAX_EXPANDED_REGEXP_LENGTH && repetition.find()) {
-      length *= Math.max(1, Integer.parseInt(repetition.group(1)));
-    }
-    return Math.min(length, MAX_EXPANDED_REGEXP_LENGTH);
   }
 }
