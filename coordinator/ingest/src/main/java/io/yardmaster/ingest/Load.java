@@ -95,7 +95,7 @@ public final class Load implements AutoCloseable {
                 localStartTime,
                 request.commitOptions().twoPhase())
             : Optional.empty();
-    deletedKeys = newKeyRule.map(rule -> new DeletedKeys(lookup, rule));
+    deletedKeys = newKeyRule.map(rule -> new DeletedKeys(rule, lookup.memory()));
     ownCommitOptions =
         request
             .commitOptions()

@@ -1,45 +1,66 @@
 package io.yardmaster.ingest.lookup;
 
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.RejectedException;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
-import java.util.List;
+import io.yardmaster.engine.vector.KeyTable;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a key that one partial update deletes and writes again, which no lookup can see. */
 public final class DeletedKeys implements AutoCloseable {
   private final NewKeyRule rule;
-  private final StoredRows deletions;
-  private @Nullable List<@Nullable Object> rewrittenKey;
+  private final Budget memory;
+  private final KeySet keys;
+  private int deletedKeyCount;
+  private @Nullable YardmasterException failure;
 
-  public DeletedKeys(KeyLookup lookup, NewKeyRule rule) {
+  public DeletedKeys(NewKeyRule rule, Budget memory) {
     this.rule = rule;
-    deletions = new StoredRows(rule.table(), lookup.memory());
+    this.memory = memory;
+    keys = new KeySet(rule.table(), memory);
   }
 
   public void addRows(Batch rows) {
-    deletions.addKeys(rows.retainRows(row -> rule.isDeletion(rows, row)));
-    for (int row = 0; row < rows.getRowCount() && rewrittenKey == null; row++) {
-      List<@Nullable Object> key = deletions.getKey(rows, row);
-      if (rule.isDeletion(rows, row)) {
-        deletions.putValues(key, List.of());
-      } else if (deletions.findValues(key) != null) {
-        rewrittenKey = key;
-      }
+    Batch deletions = rows.retainRows(row -> rule.isDeletion(rows, row));
+    keys.addKeys(deletions);
+    if (keys.isOpen()) {
+      findRewrittenKey(rows);
+    } else if (failure == null && deletions.getRowCount() < rows.getRowCount()) {
+      failure =
+          memory.reject(
+              RejectedException.Reason.EXHAUSTED,
+              "the partial update cannot track more than deletedKeyCount=%d; send its deletions in a separate load"
+                  .formatted(deletedKeyCount));
     }
   }
 
   public void requireNoRewrittenKey() {
-    if (rewrittenKey != null) {
-      throw new YardmasterException(
-          ErrorCode.INVALID_DATA,
-          "Key %s: the partial update deletes the key and writes it again without a NOT NULL or time-default column; send all such columns, or send the deletion in a separate load"
-              .formatted(rewrittenKey));
+    if (failure != null) {
+      throw failure;
     }
   }
 
   @Override
   public void close() {
-    deletions.close();
+    keys.close();
+  }
+
+  private void findRewrittenKey(Batch rows) {
+    int[] ids = keys.findIds(rows);
+    for (int row = 0; row < ids.length && failure == null; row++) {
+      if (rule.isDeletion(rows, row)) {
+        deletedKeyCount = Math.max(deletedKeyCount, ids[row] + 1);
+      } else if (ids[row] != KeyTable.ABSENT && ids[row] < deletedKeyCount) {
+        failure =
+            new YardmasterException(
+                ErrorCode.INVALID_DATA,
+                "Key %s: the partial update deletes the key and writes it again without a NOT NULL or time-default column; send all such columns, or send the deletion in a separate load"
+                    .formatted(
+                        rows.getRow(row)
+                            .subList(0, rule.table().definition().getKeyColumnCount())));
+      }
+    }
   }
 }

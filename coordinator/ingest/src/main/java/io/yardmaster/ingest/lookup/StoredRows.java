@@ -36,7 +36,8 @@ final class StoredRows implements AutoCloseable {
   /** Tracks the keys of {@code rows}, which count as absent until they are found. */
   void addKeys(Batch rows) {
     reservedBytes += BYTES_PER_KEY * rows.getRowCount() + BOXING_FACTOR * rows.getRetainedBytes();
-    reservation.growTo(reservedBytes, 0);
+    // The headroom keeps the lookups of large loads from rejecting small loads.
+    reservation.growTo(reservedBytes, /* headroomBytes= */ reservedBytes / 2);
     for (int row = 0; row < rows.getRowCount(); row++) {
       valuesByKey.putIfAbsent(getKey(rows, row), null);
     }
