@@ -51,7 +51,7 @@ final class GroupWriter {
     PartitionedRows rows = group.concatenateRows();
     if (!group.hasNewKeyTime()) {
       Chunk chunk = encodeRows(group.getSchema(), rows);
-      if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.sumBounds())) {
+      if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.effects().sumBounds())) {
         return commitChunk(group.getSchema(), chunk, List.of());
       }
     }

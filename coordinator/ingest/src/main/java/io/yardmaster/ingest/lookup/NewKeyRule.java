@@ -6,8 +6,8 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
-import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.ingest.transaction.DeleteMarker;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -34,7 +34,7 @@ public final class NewKeyRule implements MergeRule {
   private final List<ColumnDefinition> timeColumns;
   private final List<@Nullable Object> newKeyTimes = new ArrayList<>();
   private final Optional<String> rejectionReason;
-  private final int markerIndex;
+  private final DeleteMarker deleteMarker;
 
   /** -1 unless the load supplies a sequence column. */
   private final int sequenceIndex;
@@ -55,7 +55,7 @@ public final class NewKeyRule implements MergeRule {
     }
     TableDefinition definition = table.definition();
     List<Integer> columnIds = Lists.transform(schema.columns(), Column::getColumnId);
-    markerIndex = columnIds.indexOf(definition.getDeleteMarkerColumnId());
+    deleteMarker = DeleteMarker.of(table, schema);
     sequenceIndex =
         definition.hasSequenceColumnId() ? columnIds.indexOf(definition.getSequenceColumnId()) : -1;
   }
@@ -150,8 +150,7 @@ public final class NewKeyRule implements MergeRule {
   }
 
   boolean isDeletion(Batch rows, int row) {
-    Vector markers = rows.getColumn(markerIndex);
-    return !markers.isNull(row) && markers.getBoolean(row);
+    return deleteMarker.isSet(rows, row);
   }
 
   private List<@Nullable Object> chooseTimes(@Nullable List<@Nullable Object> previous) {

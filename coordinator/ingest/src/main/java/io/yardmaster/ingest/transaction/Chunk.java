@@ -4,10 +4,7 @@ import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
-import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.DeletePredicate;
 import io.yardmaster.protocol.WriteItem;
@@ -16,20 +13,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction sends to its tablets in one step. Immutable. */
 public sealed interface Chunk {
   Collection<Long> partitionIds();
 
-  /** Returns {@link SumColumn#computeBounds} of the chunk's rows. */
-  default Map<Long, Double> sumBounds() {
-    return Map.of();
-  }
-
-  /** Returns whether the chunk may remove stored rows. */
-  boolean deletesRows();
+  WriteEffects effects();
 
   /** Returns the content of each partition, for change listeners. */
   List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema);
@@ -50,8 +40,8 @@ public sealed interface Chunk {
     }
 
     @Override
-    public boolean deletesRows() {
-      return true;
+    public WriteEffects effects() {
+      return new WriteEffects(Map.of(), /* deletesRows= */ true);
     }
 
     @Override
@@ -69,8 +59,7 @@ public sealed interface Chunk {
   record Rows(
       Map<Long, Batch> sourceBatches,
       Map<Long, @Nullable ColumnBatch[]> batches,
-      Map<Long, Double> sumBounds,
-      boolean deletesRows)
+      WriteEffects effects)
       implements Chunk {
     /**
      * Assigns rows to buckets (W7), on any thread.
@@ -100,32 +89,7 @@ public sealed interface Chunk {
         }
         batches.put(entry.getKey(), encoded);
       }
-      return new Rows(
-          rows.batches(),
-          batches,
-          SumColumn.computeBounds(schema, rows),
-          hasDeleteMarker(schema, rows, image));
-    }
-
-    static boolean hasDeleteMarker(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
-      int markerIndex =
-          image
-              .catalog()
-              .findTable(schema.tableId())
-              .map(Table::definition)
-              .filter(TableDefinition::hasDeleteMarkerColumnId)
-              .map(
-                  table ->
-                      schema.findColumnIndexes(List.of(table.getDeleteMarkerColumnId())).getFirst())
-              .orElse(-1);
-      return markerIndex >= 0
-          && rows.batches().values().stream()
-              .anyMatch(
-                  batch -> {
-                    Vector markers = batch.getColumn(markerIndex);
-                    return IntStream.range(0, batch.getRowCount())
-                        .anyMatch(row -> !markers.isNull(row) && markers.getBoolean(row));
-                  });
+      return new Rows(rows.batches(), batches, WriteEffects.ofRows(schema, rows, image));
     }
 
     /** Protobuf keeps a computed size, which saves the event loop a walk over all columns. */

@@ -7,9 +7,9 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,32 +40,31 @@ public final class JournalPrecommitter implements LoadCommitter {
     if (rows.size() > maxLoadBytes || !JournaledPrecommits.hasCapacity(image.cluster(), rows)) {
       return stagingCommitter.commitLoad(load);
     }
-    Commit.Builder commit = describeLoad(load, image).setRows(rows);
+    Commit.Builder commit = createCommit(load, image).setRows(rows);
     return LoadTransaction.allocateTxnId(context)
         .thenComposeAsync(txnId -> sendCommit(commit.setTxnId(txnId).build(), load), context.loop())
         .thenCompose(outcome -> handleOutcome(outcome, load));
   }
 
-  private Commit.Builder describeLoad(BufferedLoad load, MetadataImage image) {
+  private Commit.Builder createCommit(BufferedLoad load, MetadataImage image) {
     Commit.Builder commit =
         Commit.newBuilder()
             .setTableId(load.schema().tableId())
             .addLabels(load.label())
             .setPrecommitTimeoutMillis(
                 load.options().getPrecommitTimeoutMillis(context.precommitTimeout()));
-    Map<Long, Double> sumBounds = SumColumn.computeBounds(load.schema(), load.rows());
-    boolean deletesKeys = Chunk.Rows.hasDeleteMarker(load.schema(), load.rows(), image);
+    WriteEffects effects = WriteEffects.ofRows(load.schema(), load.rows(), image);
     load.rows()
         .batches()
         .forEach(
             (partitionId, batch) ->
-                commit
-                    .addPartitionsBuilder()
-                    .setPartitionId(partitionId)
-                    .setRowCount(batch.getRowCount())
-                    .setSumBound(sumBounds.getOrDefault(partitionId, 0.0))
-                    .setDeletesKeys(deletesKeys)
-                    .setKeysReadIndex(load.options().keysReadIndex()));
+                commit.addPartitions(
+                    effects.describeWrite(
+                        PartitionWrite.newBuilder()
+                            .setPartitionId(partitionId)
+                            .setRowCount(batch.getRowCount()),
+                        load.options(),
+                        image)));
     return commit;
   }
 

@@ -6,21 +6,17 @@ import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,8 +43,7 @@ public final class LoadTransaction {
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
-  private final Map<Long, Double> sumBounds = new HashMap<>();
-  private boolean deletesRows;
+  private WriteEffects effects = WriteEffects.NONE;
   private int chunkCount;
   private boolean ended;
   private PhaseTimes delayTimes = PhaseTimes.NONE;
@@ -192,8 +187,7 @@ public final class LoadTransaction {
           ErrorCode.TRANSACTION_ABORTED,
           "txnId=%d was aborted while a chunk waited".formatted(txnId));
     }
-    chunk.sumBounds().forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
-    deletesRows |= chunk.deletesRows();
+    effects = effects.plus(chunk.effects());
     writeStartNanos = context.loop().nanoTime();
     CompletableFuture<Void> write = writer.writeChunk(chunk, last, deadlineNanos);
     context.cluster().changes().onWrite(chunk.splitByPartition(txnId, chunkCount++, schema));
@@ -225,7 +219,8 @@ public final class LoadTransaction {
             .addAllLabels(labels)
             .addAllPartitions(
                 Lists.transform(
-                    writer.getPartitionWrites(), write -> describeWrite(write, options)))
+                    writer.getPartitionWrites(),
+                    write -> effects.describeWrite(write.toBuilder(), options, context.getImage())))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
@@ -253,19 +248,6 @@ public final class LoadTransaction {
                       .formatted(commit.getTxnId(), YardmasterException.from(failure).getMessage()),
                   failure);
             });
-  }
-
-  /** Adds what replay checks against other writes, as far as the feature level allows. */
-  private PartitionWrite describeWrite(PartitionWrite write, CommitOptions options) {
-    MetadataImage image = context.getImage();
-    PartitionWrite.Builder described = write.toBuilder();
-    if (image.supports(Feature.SUM_BOUNDS)) {
-      described.setSumBound(sumBounds.getOrDefault(write.getPartitionId(), 0.0));
-    }
-    if (image.supports(Feature.KEY_DELETION_CONFLICTS)) {
-      described.setDeletesKeys(deletesRows).setKeysReadIndex(options.keysReadIndex());
-    }
-    return described.build();
   }
 
   private CommitDecision handleOutcome(

@@ -316,9 +316,7 @@ final class ReplicaWriter {
     }
     if (!sealed && nowNanos - keepAliveNanos >= 0) {
       keepAliveNanos = nowNanos + KEEP_ALIVE_INTERVAL.toNanos();
-      sendChunk(
-          new Chunk.Rows(Map.of(), Map.of(), Map.of(), /* deletesRows= */ false),
-          TabletWrite::isOpen);
+      sendChunk(new Chunk.Rows(Map.of(), Map.of(), WriteEffects.NONE), TabletWrite::isOpen);
     }
     if (!sealed && nowNanos - pinNanos >= 0) {
       pinNanos = nowNanos + PIN_INTERVAL.toNanos();
