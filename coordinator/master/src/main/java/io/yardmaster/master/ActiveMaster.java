@@ -151,6 +151,7 @@ final class ActiveMaster {
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
           transactions.holdCommits(request.getHoldCommitsTableId(), onSuccess);
+      case LOAD_FENCE -> transactions.fenceLoads(request.getLoadFence(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case DISCARD_LOST_ROWS_TXN_ID ->
           transactions.discardLostRows(

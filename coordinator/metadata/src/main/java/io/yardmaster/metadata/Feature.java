@@ -45,8 +45,14 @@ public enum Feature {
   /** Partitions with a version counter for each tablet, and writes that list their buckets. */
   TABLET_COUNTERS(2),
 
-  /** Temporary partitions, and the commands that install and drop them. */
+  /** Temporary partitions, the commands that install and drop them, and load fences. */
   PARTITION_REPLACEMENT(2),
+
+  /** A column whose default is the load's time, and a constant in the rows that predate it. */
+  ADDED_TIME_DEFAULT(2),
+
+  /** Dynamic partitions on an integer column. */
+  INTEGER_DYNAMIC_PARTITIONS(2),
 
   /** The calls for a peer's failed loads, query profiles and traffic counters. */
   DIAGNOSTICS(2),

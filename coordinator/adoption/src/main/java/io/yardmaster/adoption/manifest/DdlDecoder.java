@@ -18,6 +18,7 @@ import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.PartitionDecoder;
 import io.yardmaster.statement.definition.TableDecoder;
 import io.yardmaster.statement.support.TableName;
@@ -54,7 +55,7 @@ final class DdlDecoder {
         line.id(),
         line.databaseId(),
         name,
-        replaceColumnIds(definition, line),
+        restoreAddedTimes(replaceColumnIds(definition, line), line),
         PartitionIndex.EMPTY);
   }
 
@@ -126,6 +127,22 @@ final class DdlDecoder {
         .clearColumnIds()
         .addAllColumnIds(
             definition.getDistribution().getColumnIdsList().stream().map(storedIds).toList());
+    return table.build();
+  }
+
+  private static TableDefinition restoreAddedTimes(TableDefinition definition, TableLine line) {
+    TableDefinition.Builder table = definition.toBuilder();
+    line.addedTimes()
+        .forEach(
+            (name, time) -> {
+              ColumnDefinition.Builder column =
+                  table.getColumnsBuilder(Tables.getColumnIndex(table, name));
+              checkValid(
+                  column.getDefaultCurrentTimestamp(),
+                  "added_times names column '%s', whose default is not the current time",
+                  name);
+              column.getColumnBuilder().setDefaultValue(ColumnTypes.parseLiteral(time, column));
+            });
     return table.build();
   }
 

@@ -183,6 +183,10 @@ final class ManifestDecoder {
 
   private void addTable(TableLine line) {
     getReferenced(catalog.databases(), "database_id", line.databaseId());
+    checkValid(
+        line.addedTimes().isEmpty() || cluster.getCutOverFinal(),
+        "added_times needs format_version=%d",
+        ManifestLine.FINAL_FORMAT_VERSION);
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);

@@ -26,6 +26,7 @@ import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.TablePrinter;
 import io.yardmaster.statement.support.Tables;
 import java.util.Base64;
@@ -90,16 +91,22 @@ record ManifestEncoder(MetadataImage image) {
 
   private TableLine encodeTable(Table table) {
     Map<String, Integer> columnIds = new TreeMap<>();
-    table
-        .definition()
-        .getColumnsList()
-        .forEach(column -> columnIds.put(column.getName(), column.getColumn().getColumnId()));
+    Map<String, String> addedTimes = new TreeMap<>();
+    for (ColumnDefinition column : table.definition().getColumnsList()) {
+      columnIds.put(column.getName(), column.getColumn().getColumnId());
+      if (Tables.hasAddedTime(column)) {
+        addedTimes.put(
+            column.getName(),
+            ColumnTypes.formatLiteral(column.getColumn().getDefaultValue(), column));
+      }
+    }
     return new TableLine(
         table.id(),
         table.databaseId(),
         TablePrinter.formatTable(table.withPartitions(PartitionIndex.EMPTY)),
         columnIds,
         table.definition().getNextColumnId(),
+        addedTimes,
         getDropTimeMillis(table.id()));
   }
 

@@ -66,6 +66,7 @@ sealed interface ManifestLine {
       String ddl,
       Map<String, Integer> columnIds,
       int nextColumnId,
+      Map<String, String> addedTimes,
       long dropTimeMillis)
       implements ManifestLine {}
 

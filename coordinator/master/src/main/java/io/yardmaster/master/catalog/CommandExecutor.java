@@ -25,6 +25,7 @@ import io.yardmaster.metadata.replay.AppliedEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -131,7 +132,7 @@ public final class CommandExecutor {
   private Command resolveGeneratedPartitions(Command command) {
     Command.Builder result = command.toBuilder();
     if (command.hasAlterTable()) {
-      DynamicPartitioning.validate(command.getAlterTable().getDefinition());
+      var _ = parseDynamicPartitioning(command.getAlterTable().getDefinition());
     } else if (command.hasCreateTable()) {
       result
           .getCreateTableBuilder()
@@ -150,10 +151,16 @@ public final class CommandExecutor {
 
   private List<PartitionDefinition> listDynamicPartitions(Command.CreateTable create) {
     Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
-    return DynamicPartitioning.parse(
-            create.getDefinition(), term.getSetting(CoordinatorSettings.TIME_ZONE))
+    return parseDynamicPartitioning(create.getDefinition())
         .map(rule -> rule.listInitialPartitions(create.getPartitionsList(), now))
         .orElse(List.of());
+  }
+
+  private Optional<DynamicPartitioning> parseDynamicPartitioning(TableDefinition table) {
+    Optional<DynamicPartitioning> result =
+        DynamicPartitioning.parse(table, term.getSetting(CoordinatorSettings.TIME_ZONE));
+    result.ifPresent(rule -> rule.checkFeatureLevel(term.getImage()));
+    return result;
   }
 
   private List<Placement> placePartitions(Command command) {

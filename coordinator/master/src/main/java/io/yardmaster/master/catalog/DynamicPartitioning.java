@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
 import io.yardmaster.metadata.PartitionPeriod;
@@ -35,6 +37,7 @@ import java.util.stream.IntStream;
  * A table's {@code dynamic_partition.*} properties: a window of range partitions that moves with
  * the calendar. Offsets count periods from the current one.
  *
+ * @param columnKind the partition column's type; an integer has the digits {@code yyyyMMdd}
  * @param firstCreatedOffset the oldest period for which a partition is created
  * @param firstKeptOffset partitions before this period are dropped; empty to keep all
  */
@@ -42,7 +45,7 @@ public record DynamicPartitioning(
     PartitionPeriod unit,
     ZoneId zone,
     String prefix,
-    boolean isDateColumn,
+    TypeKind columnKind,
     int bucketCount,
     int firstDay,
     int firstCreatedOffset,
@@ -94,11 +97,11 @@ public record DynamicPartitioning(
             "HOUR, DAY, WEEK, MONTH or YEAR",
             text -> PartitionPeriod.valueOf(text.toUpperCase(Locale.ROOT)));
     TypeKind columnKind = getPartitionColumnKind(table);
-    if (columnKind != TypeKind.DATETIME
-        && (columnKind != TypeKind.DATE || unit == PartitionPeriod.HOUR)) {
+    boolean holdsDays = columnKind == TypeKind.DATE || isInteger(columnKind);
+    if (columnKind != TypeKind.DATETIME && (!holdsDays || unit == PartitionPeriod.HOUR)) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
-          "Dynamic partitions need PARTITION BY RANGE on one DATETIME column, or on one DATE column unless time_unit is HOUR");
+          "Dynamic partitions need PARTITION BY RANGE on one DATETIME column, or on one DATE, INT or BIGINT column unless time_unit is HOUR");
     }
     int start = properties.getInt("start", Integer.MIN_VALUE, Integer.MIN_VALUE, -1);
     int firstCreatedOffset = 0;
@@ -118,7 +121,7 @@ public record DynamicPartitioning(
                 "a time zone such as Europe/Dublin or +08:00",
                 ZoneId::of),
             properties.get("prefix", null, "text", text -> text),
-            columnKind == TypeKind.DATE,
+            columnKind,
             properties.getInt("buckets", 0, 0, Integer.MAX_VALUE),
             unit == PartitionPeriod.WEEK
                 ? properties.getInt("start_day_of_week", 1, 1, 7)
@@ -126,6 +129,14 @@ public record DynamicPartitioning(
             firstCreatedOffset,
             properties.getInt("end", null, 0, MAX_OFFSET),
             start < -MAX_OFFSET * 100 ? OptionalInt.empty() : OptionalInt.of(start)));
+  }
+
+  /** Throws if a master of an earlier release could not maintain these partitions (S14). */
+  void checkFeatureLevel(MetadataImage image) {
+    if (isInteger(columnKind)) {
+      image.requireFeature(
+          Feature.INTEGER_DYNAMIC_PARTITIONS, "Dynamic partitioning on an integer column");
+    }
   }
 
   List<PartitionDefinition> listRequiredPartitions(Instant now) {
@@ -203,10 +214,16 @@ public record DynamicPartitioning(
 
   private PartitionKey toKey(LocalDateTime time) {
     long value =
-        isDateColumn
-            ? time.toLocalDate().toEpochDay()
-            : TimeUnit.SECONDS.toMicros(time.toEpochSecond(ZoneOffset.UTC));
+        switch (columnKind) {
+          case DATE -> time.toLocalDate().toEpochDay();
+          case DATETIME -> TimeUnit.SECONDS.toMicros(time.toEpochSecond(ZoneOffset.UTC));
+          default -> time.getYear() * 10_000L + time.getMonthValue() * 100L + time.getDayOfMonth();
+        };
     return PartitionKey.newBuilder().addValues(Literal.newBuilder().setIntegerValue(value)).build();
+  }
+
+  private static boolean isInteger(TypeKind kind) {
+    return kind == TypeKind.INT || kind == TypeKind.BIGINT;
   }
 
   private static TypeKind getPartitionColumnKind(TableDefinition table) {

@@ -1,5 +1,6 @@
 package io.yardmaster.master.transaction;
 
+import io.yardmaster.cluster.proto.LoadFenceLease;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -39,6 +40,7 @@ public final class TransactionManager {
   private final TransactionMonitor monitor;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
+  private final LoadFences fences;
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
 
@@ -56,6 +58,7 @@ public final class TransactionManager {
     this.monitor = monitor;
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
+    fences = new LoadFences(term);
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
@@ -161,10 +164,20 @@ public final class TransactionManager {
             new CommitHold(
                 new ArrayList<>(),
                 term.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
+    awaitProposedCommits(() -> awaitTableVisible(tableId, callback));
+  }
+
+  /** Rejects loads into the lease's partitions. Calls back once earlier ones are journaled. */
+  public void fenceLoads(LoadFenceLease lease, Runnable callback) {
+    fences.grantLease(lease);
+    awaitProposedCommits(callback);
+  }
+
+  private void awaitProposedCommits(Runnable callback) {
     // A record without effect follows the commits that are still in flight.
     term.propose(
         JournalRecord.newBuilder().setReplicasCreated(ReplicasCreated.getDefaultInstance()),
-        _ -> awaitTableVisible(tableId, callback));
+        _ -> callback.run());
   }
 
   private void awaitTableVisible(long tableId, Runnable callback) {
@@ -196,6 +209,7 @@ public final class TransactionManager {
   private void proposeCommit(Commit commit, Consumer<Outcome> callback) {
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
     describeDivergence(commit.getPartitionsList())
+        .or(() -> fences.findRejectionReason(commit))
         .map(reason -> Abort.newBuilder().setTxnId(commit.getTxnId()).setReason(reason))
         .ifPresentOrElse(
             abort -> abort(abort.addAllNodeIds(nodeIds).build(), callback),

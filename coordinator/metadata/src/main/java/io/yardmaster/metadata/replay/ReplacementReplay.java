@@ -54,7 +54,7 @@ record ReplacementReplay(MetadataDelta delta) {
         removal.getExpectedVersion() == 0
             || removal.getExpectedVersion() == partition.committedVersion(),
         ErrorCode.CONFLICT,
-        "Nothing was replaced: a load into partition '%s' of table '%s' has committed since the replacement began (version=%d, expected %d), and would be lost. Start again to include its rows",
+        "Nothing was replaced: a load into partition '%s' of table '%s' has committed since the replacement began (version=%d, expected %d), and would be lost. Start again to include its rows. SET overwrite_rejects_loads = true keeps loads out of an INSERT OVERWRITE",
         partition.definition().getName(),
         table.name(),
         partition.committedVersion(),

@@ -5,6 +5,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
@@ -25,6 +26,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
+import io.yardmaster.statement.support.Tables;
 import java.util.List;
 import java.util.Map;
 
@@ -47,7 +49,11 @@ public final class AlterTableStatement {
       statement.tableChange().forEach(this::applyTableChange);
       return;
     }
-    DefinitionEditor editor = new DefinitionEditor(table.definition(), parser);
+    DefinitionEditor editor =
+        new DefinitionEditor(
+            table.definition(),
+            parser,
+            context.getStartTime().atZone(context.getVariables().getTimeZone()));
     statement.definitionChange().forEach(editor::applyChange);
     if (statement.indexOptions() != null) {
       editor.addIndex(
@@ -57,6 +63,9 @@ public final class AlterTableStatement {
     } else if (statement.index != null) {
       editor.dropIndex(decodeIdentifier(statement.index), statement.ifExists() != null);
     }
+    if (editor.getDefinition().getColumnsList().stream().anyMatch(Tables::hasAddedTime)) {
+      checkAddedTimeIsExportable();
+    }
     context.executeCommand(
         Command.newBuilder()
             .setAlterTable(
@@ -64,6 +73,16 @@ public final class AlterTableStatement {
                     .setTableId(table.id())
                     .setExpectedDefinition(table.definition())
                     .setDefinition(editor.getDefinition())));
+  }
+
+  /** Version 1 of the manifest has only one default for each column. */
+  private void checkAddedTimeIsExportable() {
+    String operation = "Adding a column with the current time as its default";
+    context.getImage().requireFeature(Feature.ADDED_TIME_DEFAULT, operation);
+    if (!context.getImage().isCutOverFinal()) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED, operation + " needs ALTER SYSTEM FINALIZE CUTOVER first");
+    }
   }
 
   private void applyTableChange(TableChangeContext change) {

@@ -118,7 +118,7 @@ public final class ColumnTypes {
   }
 
   /** Converts the text of a default or a partition bound; null is NULL. */
-  static Literal parseLiteral(@Nullable String text, ColumnDefinitionOrBuilder column) {
+  public static Literal parseLiteral(@Nullable String text, ColumnDefinitionOrBuilder column) {
     DataType type = column.getColumn().getType();
     if (text == null) {
       checkValid(

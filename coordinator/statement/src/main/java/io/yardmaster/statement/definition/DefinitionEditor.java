@@ -13,7 +13,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.type.Values;
 import io.yardmaster.ingest.row.ColumnValues;
+import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
@@ -33,6 +35,7 @@ import io.yardmaster.sql.grammar.SqlParser.SetPropertiesContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,10 +51,12 @@ public final class DefinitionEditor {
 
   private final TableDefinition.Builder table;
   private final SqlTextParser parser;
+  private final ZonedDateTime now;
 
-  public DefinitionEditor(TableDefinition definition, SqlTextParser parser) {
+  public DefinitionEditor(TableDefinition definition, SqlTextParser parser, ZonedDateTime now) {
     this.table = definition.toBuilder();
     this.parser = parser;
+    this.now = now;
   }
 
   public TableDefinition getDefinition() {
@@ -159,8 +164,7 @@ public final class DefinitionEditor {
       throw createUnsupportedError("Adding key column '%s'".formatted(column.getName()));
     }
     if (column.getDefaultCurrentTimestamp()) {
-      throw createUnsupportedError(
-          "Adding column '%s' with the current time as its default".formatted(column.getName()));
+      column = setStoredDefaultToNow(column);
     }
     checkValid(
         column.getColumn().getNullable() || column.getColumn().hasDefaultValue(),
@@ -176,6 +180,14 @@ public final class DefinitionEditor {
         column.getDeclaredType());
     insertColumn(table, index, column);
     checkKeyModel(table, index);
+  }
+
+  /** Only the existing rows read the default that nodes know, because loads write their time. */
+  private ColumnDefinition setStoredDefaultToNow(ColumnDefinition column) {
+    Object time = RowConverter.getDefault(column, now.toInstant(), now.getZone());
+    ColumnDefinition.Builder result = column.toBuilder();
+    result.getColumnBuilder().setDefaultValue(Values.toLiteral(time, column.getColumn().getType()));
+    return result.build();
   }
 
   private void dropColumn(String name) {
@@ -216,6 +228,9 @@ public final class DefinitionEditor {
     int index = getVisibleColumnIndex(modified.getName());
     ColumnDefinition current = table.getColumns(index);
     modified.getColumnBuilder().setColumnId(current.getColumn().getColumnId());
+    if (modified.getDefaultCurrentTimestamp() && Tables.hasAddedTime(current)) {
+      modified.getColumnBuilder().setDefaultValue(current.getColumn().getDefaultValue());
+    }
     boolean keepsLength =
         modified.getMaxLength() == 0
             || (current.getMaxLength() > 0 && modified.getMaxLength() >= current.getMaxLength());
@@ -228,7 +243,7 @@ public final class DefinitionEditor {
         || modified.getDatetimePrecision() < current.getDatetimePrecision()) {
       throw createError(
           ErrorCode.NOT_SUPPORTED,
-          "MODIFY COLUMN '%s' is supported only to widen a string or a DATETIME precision, or to change the comment; the rest must stay %s",
+          "MODIFY COLUMN '%s' is supported only to widen a string or a DATETIME precision, or to change the comment; the rest must stay %s. Storage nodes cannot convert stored values: copy the rows to a new table, and use ALTER TABLE ... REPLACE WITH TABLE",
           current.getName(),
           TablePrinter.formatColumn(current));
     }

@@ -38,6 +38,8 @@ public final class SystemVariables {
   public static final SystemVariable ENABLE_RESULT_CACHE = ofFlag("enable_result_cache", true);
   public static final SystemVariable PARTIAL_UPDATE =
       ofFlag("enable_unique_key_partial_update", false);
+  public static final SystemVariable OVERWRITE_REJECTS_LOADS =
+      ofFlag("overwrite_rejects_loads", false);
   public static final SystemVariable INSERT_TIMEOUT =
       ofInteger("insert_timeout", 14_400, 1, MAX_SECONDS);
   public static final SystemVariable NET_WRITE_TIMEOUT =
@@ -95,6 +97,7 @@ public final class SystemVariables {
           ENABLE_PROFILE,
           ENABLE_RESULT_CACHE,
           PARTIAL_UPDATE,
+          OVERWRITE_REJECTS_LOADS,
           INSERT_TIMEOUT,
           NET_WRITE_TIMEOUT,
           WAIT_TIMEOUT,
@@ -118,6 +121,7 @@ public final class SystemVariables {
           ofFlag("enable_nereids_planner", true),
           ofFlag("enable_pipeline_engine", true),
           ofFlag("enable_query_cache", false),
+          ofFlag("enable_spill", true),
           ofFlag("enable_sql_cache", false),
           ofFlag("foreign_key_checks", true),
           ofFlag("forward_to_master", true),

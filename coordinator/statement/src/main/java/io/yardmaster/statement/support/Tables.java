@@ -17,6 +17,11 @@ import java.util.Optional;
 public final class Tables {
   private Tables() {}
 
+  /** Returns whether the rows that predate {@code column} read the time at which it was added. */
+  public static boolean hasAddedTime(ColumnDefinition column) {
+    return column.getDefaultCurrentTimestamp() && column.getColumn().hasDefaultValue();
+  }
+
   public static List<ColumnDefinition> getVisibleColumns(TableDefinitionOrBuilder definition) {
     return definition.getColumnsList().stream().filter(column -> !column.getHidden()).toList();
   }

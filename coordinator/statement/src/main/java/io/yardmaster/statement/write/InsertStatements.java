@@ -17,6 +17,8 @@ import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
@@ -43,6 +45,7 @@ import io.yardmaster.statement.support.Tables;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** INSERT and CREATE TABLE AS SELECT. */
@@ -76,9 +79,23 @@ public final class InsertStatements {
     if (statement.label != null || statement.temporary != null) {
       throw Syntax.createUnsupportedError("INSERT OVERWRITE with a label or a temporary partition");
     }
+    context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
+    List<PartitionIndex.Entry> partitions = table.selectPartitions(partitionNames);
+    Supplier<StatementResult> overwrite =
+        () -> overwritePartitions(statement, request, table, partitions);
+    return context.getVariables().isEnabled(SystemVariables.OVERWRITE_REJECTS_LOADS)
+        ? new LoadFence(context, partitions).runFenced(overwrite)
+        : overwrite.get();
+  }
+
+  private StatementResult overwritePartitions(
+      InsertStatementContext statement,
+      LoadRequest.Builder request,
+      Table table,
+      List<PartitionIndex.Entry> partitions) {
     try (PartitionOverwrite overwrite = new PartitionOverwrite(context, table)) {
       if (statement.detected == null) {
-        overwrite.createCopies(table.selectPartitions(partitionNames));
+        overwrite.createCopies(partitions);
       }
       StatementResult result =
           loadSource(

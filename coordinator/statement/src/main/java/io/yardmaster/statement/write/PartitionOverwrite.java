@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
@@ -30,7 +29,6 @@ final class PartitionOverwrite implements AutoCloseable {
   private final Long2ObjectMap<Copy> copiesByOriginalId = new Long2ObjectLinkedOpenHashMap<>();
 
   PartitionOverwrite(StatementContext context, Table table) {
-    context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
     this.context = context;
     this.tableId = table.id();
     this.staging =

@@ -15,6 +15,8 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.WriteStatementContext;
 import io.yardmaster.statement.support.TableName;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,7 +126,10 @@ class TableDefinitionTest {
 
   private TableDefinition alterTable(String definition, String changes) {
     DefinitionEditor editor =
-        new DefinitionEditor(decodeTable("CREATE TABLE t " + definition).getDefinition(), parser);
+        new DefinitionEditor(
+            decodeTable("CREATE TABLE t " + definition).getDefinition(),
+            parser,
+            Instant.EPOCH.atZone(ZoneOffset.UTC));
     parseStatement("ALTER TABLE t " + changes)
         .alterTableStatement()
         .definitionChange()

@@ -15,7 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Overwrites a partition with its own rows, which must change nothing, beside loads and a
@@ -32,13 +33,14 @@ class OverwriteRaceTest {
   private final List<String> acknowledgedIds = new CopyOnWriteArrayList<>();
   private volatile boolean isLoading = true;
 
-  @Test
-  void keepsExactlyTheAcknowledgedLoads() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsExactlyTheAcknowledgedLoads(boolean rejectsLoads) throws Exception {
     try (Connection connection = database.openConnection(0);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       executeSql(
           connection, "CREATE TABLE scans (id INT, note STRING) DISTRIBUTED BY HASH(id) BUCKETS 2");
-      Future<Integer> overwriteCount = executor.submit(this::overwriteRepeatedly);
+      Future<Integer> overwriteCount = executor.submit(() -> overwriteRepeatedly(rejectsLoads));
       Future<Integer> pollCount = executor.submit(this::pollRepeatedly);
       try {
         Random random = new Random(1);
@@ -82,14 +84,17 @@ class OverwriteRaceTest {
   }
 
   /** Ends with a success, after the loads if none was possible between them. */
-  private int overwriteRepeatedly() throws SQLException {
+  private int overwriteRepeatedly(boolean rejectsLoads) throws SQLException, InterruptedException {
     int successCount = 0;
     try (Connection connection = database.openConnection(1)) {
+      executeSql(connection, "SET overwrite_rejects_loads = " + rejectsLoads);
       while (isLoading || successCount == 0) {
         try {
           executeSql(connection, "INSERT OVERWRITE TABLE scans SELECT id, '' FROM scans");
           successCount++;
+          Thread.sleep(rejectsLoads ? 150 : 0); // A load then succeeds only between two overwrites.
         } catch (SQLException e) {
+          assertThat(rejectsLoads).as("%s", e).isFalse();
           assertThat(e.getMessage()).containsAnyOf("would be lost", "is pre-committed");
         }
       }

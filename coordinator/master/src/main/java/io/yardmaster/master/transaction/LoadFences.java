@@ -1,0 +1,51 @@
+package io.yardmaster.master.transaction;
+
+import io.yardmaster.cluster.proto.LoadFenceLease;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The partitions that reject loads while they are overwritten. The leases are soft state: if one
+ * ends early and a load commits, replay refuses the replacement.
+ */
+final class LoadFences {
+  private final Term term;
+  private final Map<Long, Long> expiryNanosByPartitionId = new HashMap<>();
+
+  LoadFences(Term term) {
+    this.term = term;
+  }
+
+  void grantLease(LoadFenceLease lease) {
+    long expiryNanos = term.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lease.getDurationMillis());
+    lease.getPartitionIdsList().forEach(id -> expiryNanosByPartitionId.put(id, expiryNanos));
+    expiryNanosByPartitionId.keySet().removeIf(id -> !isFenced(id));
+  }
+
+  Optional<String> findRejectionReason(Commit commit) {
+    if (expiryNanosByPartitionId.isEmpty() || isAccepted(commit)) {
+      return Optional.empty();
+    }
+    return commit.getPartitionsList().stream()
+        .map(PartitionWrite::getPartitionId)
+        .filter(this::isFenced)
+        .findFirst()
+        .map("an INSERT OVERWRITE is replacing partitionId=%d. Retry when it has ended"::formatted);
+  }
+
+  /** Returns whether {@code commit} repeats an accepted one, or is a load's second phase. */
+  private boolean isAccepted(Commit commit) {
+    return term.getImage().unfinishedTransactions().containsKey(commit.getTxnId())
+        || commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
+  }
+
+  private boolean isFenced(long partitionId) {
+    Long expiryNanos = expiryNanosByPartitionId.get(partitionId);
+    return expiryNanos != null && expiryNanos - term.nanoTime() > 0;
+  }
+}
