@@ -1,33 +1,43 @@
 package io.yardmaster.resultcache.run;
 
 import com.google.common.io.ByteArrayDataOutput;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.ByteOrder;
 
 /**
  * An immutable array in frame-of-reference encoding: each block of 64 values stores its minimum,
  * and the differences from it in as many bits as the largest one needs. A block with a width of n
- * bits takes n words, so the blocks' offsets also give their widths.
+ * bits takes n words of 64 bits, so the blocks' offsets also give their widths.
  */
 final class PackedLongs {
   static final int BLOCK_SHIFT = 6;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** The object and the headers of its arrays. */
   private static final int OVERHEAD_BYTES = 80;
+
+  /**
+   * A value of up to this width lies within 8 bytes, wherever it starts. Wider ones take 64 bits.
+   */
+  private static final int MAX_PACKED_WIDTH = 57;
 
   private final int size;
   private final long[] minimums;
   private final int[] wordOffsets;
 
-  /** Has one word of padding, so that {@link #readBits} can always read two. */
-  private final long[] words;
+  /** Has one word of padding, so that {@link #readBits} can always read 8 bytes. */
+  private final byte[] bytes;
 
-  private PackedLongs(int size, long[] minimums, int[] wordOffsets, long[] words) {
+  private PackedLongs(int size, long[] minimums, int[] wordOffsets, byte[] bytes) {
     this.size = size;
     this.minimums = minimums;
     this.wordOffsets = wordOffsets;
-    this.words = words;
+    this.bytes = bytes;
   }
 
   /** Packs the first {@code size} of {@code values}. */
@@ -44,21 +54,26 @@ final class PackedLongs {
         maximum = Math.max(maximum, values[index]);
       }
       minimums[block] = minimum;
-      wordOffsets[block + 1] =
-          wordOffsets[block] + Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+      int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+      wordOffsets[block + 1] = wordOffsets[block] + (width > MAX_PACKED_WIDTH ? Long.SIZE : width);
     }
-    long[] words = new long[wordOffsets[blockCount] + 1];
-    for (int index = 0; index < size; index++) {
-      int block = index >>> BLOCK_SHIFT;
-      long difference = values[index] - minimums[block];
-      if (difference != 0) {
-        int bit = (index & (BLOCK_SIZE - 1)) * (wordOffsets[block + 1] - wordOffsets[block]);
-        int word = wordOffsets[block] + (bit >>> BLOCK_SHIFT);
-        words[word] |= difference << bit;
-        words[word + 1] |= (difference >>> 1) >>> ~bit;
+    byte[] bytes = allocateWords(wordOffsets[blockCount]);
+    for (int block = 0; block < blockCount; block++) {
+      int width = wordOffsets[block + 1] - wordOffsets[block];
+      int offset = wordOffsets[block] * Long.BYTES;
+      long pendingBits = 0;
+      int pendingBitCount = 0;
+      int end = Math.min(size, (block + 1) * BLOCK_SIZE);
+      for (int index = block * BLOCK_SIZE; index < end; index++) {
+        pendingBits |= (values[index] - minimums[block]) << pendingBitCount;
+        pendingBitCount += width;
+        WORDS.set(bytes, offset, pendingBits);
+        offset += pendingBitCount >>> 3;
+        pendingBits = pendingBitCount == Long.SIZE ? 0 : pendingBits >>> (pendingBitCount & ~7);
+        pendingBitCount &= 7;
       }
     }
-    return new PackedLongs(size, minimums, wordOffsets, words);
+    return new PackedLongs(size, minimums, wordOffsets, bytes);
   }
 
   static PackedLongs readFrom(ByteBuffer input) {
@@ -69,9 +84,9 @@ final class PackedLongs {
       minimums[block] = input.getLong();
       wordOffsets[block + 1] = wordOffsets[block] + input.get();
     }
-    long[] words = new long[wordOffsets[minimums.length] + 1];
-    Arrays.setAll(words, _ -> input.getLong());
-    return new PackedLongs(size, minimums, wordOffsets, words);
+    byte[] bytes = allocateWords(wordOffsets[minimums.length]);
+    input.get(bytes);
+    return new PackedLongs(size, minimums, wordOffsets, bytes);
   }
 
   void writeTo(ByteArrayDataOutput output) {
@@ -80,9 +95,7 @@ final class PackedLongs {
       output.writeLong(minimums[block]);
       output.writeByte(wordOffsets[block + 1] - wordOffsets[block]);
     }
-    ByteBuffer wordBytes = ByteBuffer.allocate(Long.BYTES * words.length);
-    wordBytes.asLongBuffer().put(words);
-    output.write(wordBytes.array());
+    output.write(bytes);
   }
 
   int size() {
@@ -163,16 +176,17 @@ final class PackedLongs {
 
   long getRetainedBytes() {
     return OVERHEAD_BYTES
-        + (long) Long.BYTES * (minimums.length + words.length)
+        + (long) Long.BYTES * minimums.length
+        + bytes.length
         + (long) Integer.BYTES * wordOffsets.length;
   }
 
+  private static byte[] allocateWords(int wordCount) {
+    return new byte[Math.multiplyExact(wordCount + 1, Long.BYTES)];
+  }
+
   private long readBits(int firstWord, int bit, int width) {
-    if (width == 0) {
-      return 0;
-    }
-    int word = firstWord + (bit >>> BLOCK_SHIFT);
-    // Shift distances are taken modulo 64, so ~bit is 63 - bit and -width is 64 - width.
-    return ((words[word] >>> bit) | ((words[word + 1] << 1) << ~bit)) & (-1L >>> -width);
+    long word = (long) WORDS.get(bytes, firstWord * Long.BYTES + (bit >>> 3));
+    return (word >>> (bit & 7)) & (width == Long.SIZE ? -1 : (1L << width) - 1);
   }
 }
