@@ -6,6 +6,8 @@ import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.Traffic;
 import io.yardmaster.benchmark.driver.TrafficResult;
 import io.yardmaster.benchmark.driver.TrafficShape;
+import io.yardmaster.benchmark.heavy.HeavyCase;
+import io.yardmaster.benchmark.heavy.HeavyDatabase;
 import io.yardmaster.benchmark.report.CacheCounters;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.CopyMeter;
@@ -53,6 +55,7 @@ final class Benchmark implements AutoCloseable {
   private final Optional<Path> outputFile;
   private final List<NodeProbe> nodes;
   private final Warehouse warehouse;
+  private final String database;
   private final Driver driver;
 
   Benchmark(WorkloadOptions options, Deployment deployment, Optional<Path> outputFile) {
@@ -61,7 +64,7 @@ final class Benchmark implements AutoCloseable {
     this.outputFile = outputFile;
     nodes = deployment.nodes();
     warehouse = options.createWarehouse();
-    String database =
+    database =
         deployment instanceof Deployment.Local
             ? "benchmark"
             : "benchmark_" + Instant.now().getEpochSecond();
@@ -93,7 +96,10 @@ final class Benchmark implements AutoCloseable {
     }
     for (Scenario scenario : scenarios) {
       for (TrafficShape shape : options.listTrafficShapes(scenario)) {
-        violationCount += runScenario(scenario, shape, createReport(scenario, roofline));
+        violationCount +=
+            scenario == Scenario.HEAVY_REQUESTS
+                ? runHeavyCases(shape, roofline)
+                : runScenario(scenario, shape, createReport(scenario, roofline), Optional.empty());
       }
     }
     return violationCount;
@@ -181,9 +187,27 @@ final class Benchmark implements AutoCloseable {
     return violationCount;
   }
 
-  private int runScenario(Scenario scenario, TrafficShape shape, Report report) throws IOException {
+  private int runHeavyCases(TrafficShape shape, Roofline roofline) throws IOException {
+    int violationCount = 0;
+    for (HeavyCase heavyCase : options.heavyCases) {
+      Progress.print("Setting up " + heavyCase);
+      Report report = createReport(Scenario.HEAVY_REQUESTS, roofline);
+      report.putSection("case", heavyCase.toString());
+      try (HeavyDatabase heavyDatabase =
+          HeavyDatabase.create(heavyCase, deployment.coordinators(), database + "_heavy")) {
+        violationCount +=
+            runScenario(Scenario.HEAVY_REQUESTS, shape, report, Optional.of(heavyDatabase));
+      }
+    }
+    return violationCount;
+  }
+
+  private int runScenario(
+      Scenario scenario, TrafficShape shape, Report report, Optional<HeavyDatabase> heavyDatabase)
+      throws IOException {
     Progress.print("Running %s for %d s: %s".formatted(scenario, options.seconds, shape));
-    ScenarioScript script = new ScenarioScript(scenario, options, deployment, driver);
+    ScenarioScript script =
+        new ScenarioScript(scenario, options, deployment, driver, heavyDatabase);
     report.putSection("traffic", shape);
     Timeline timeline = measureTraffic(script, shape, report);
     int violationCount =

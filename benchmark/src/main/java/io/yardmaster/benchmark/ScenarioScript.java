@@ -3,6 +3,7 @@ package io.yardmaster.benchmark;
 import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.DriverClock;
 import io.yardmaster.benchmark.driver.Traffic;
+import io.yardmaster.benchmark.heavy.HeavyDatabase;
 import io.yardmaster.benchmark.report.CoordinatorMonitor;
 import io.yardmaster.benchmark.report.Report;
 import io.yardmaster.benchmark.report.Restart;
@@ -38,12 +39,19 @@ final class ScenarioScript {
   private final WorkloadOptions options;
   private final Deployment deployment;
   private final Driver driver;
+  private final Optional<HeavyDatabase> heavyDatabase;
   private final Set<String> failedCoordinators = new HashSet<>();
   private Optional<FencingCheck.Result> fencingResult = Optional.empty();
   private Optional<Restart> restart = Optional.empty();
   private boolean faultsInjected;
 
-  ScenarioScript(Scenario scenario, WorkloadOptions options, Deployment deployment, Driver driver) {
+  ScenarioScript(
+      Scenario scenario,
+      WorkloadOptions options,
+      Deployment deployment,
+      Driver driver,
+      Optional<HeavyDatabase> heavyDatabase) {
+    this.heavyDatabase = heavyDatabase;
     this.driver = driver;
     this.scenario = scenario;
     this.options = options;
@@ -66,6 +74,7 @@ final class ScenarioScript {
     }
     scenario.findBackgroundJob().ifPresent(traffic::startBackgroundJob);
     scenario.findReaderJob().ifPresent(traffic::startReaders);
+    heavyDatabase.ifPresent(traffic::startHeavyClients);
 
     Polling.sleep(duration.dividedBy(3));
     try (Fault _ = startEvent(traffic)) {

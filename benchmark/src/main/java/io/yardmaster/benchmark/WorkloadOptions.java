@@ -2,6 +2,7 @@ package io.yardmaster.benchmark;
 
 import io.yardmaster.benchmark.driver.ClientSecurity;
 import io.yardmaster.benchmark.driver.TrafficShape;
+import io.yardmaster.benchmark.heavy.HeavyCase;
 import io.yardmaster.benchmark.workload.DrawnShape;
 import io.yardmaster.benchmark.workload.KeyModel;
 import io.yardmaster.benchmark.workload.LargeData;
@@ -202,6 +203,13 @@ final class WorkloadOptions {
       paramLabel = "COUNT",
       description = "Adds two-phase writers to any scenario. The scenario checkpoints has 200.")
   Optional<Integer> checkpointWriterCount = Optional.empty();
+
+  @Option(
+      names = "--cases",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Limits heavy-requests to some of: ${COMPLETION-CANDIDATES}.")
+  List<HeavyCase> heavyCases = List.of(HeavyCase.values());
 
   @Option(
       names = "--faults",

@@ -19,7 +19,7 @@ class BenchmarkCommandTest {
   @Test
   void everyLoadOfEachShapeBecomesVisibleOnce() throws IOException {
     List<String> scenarios =
-        List.of("connection-per-load", "two-phase", "insert", "backfill", "ddl");
+        List.of("connection-per-load", "two-phase", "insert", "backfill", "ddl", "heavy-requests");
 
     List<JsonNode> reports =
         runBenchmark(
@@ -28,12 +28,14 @@ class BenchmarkCommandTest {
             "--extra-columns=2",
             "--restricted-user",
             "--scenario=" + String.join(",", scenarios),
+            "--cases=nested-expressions",
             "--seconds=1");
 
     assertThat(reports)
         .hasSameSizeAs(scenarios)
         .allMatch(report -> report.at("/loads/count").asInt() > 0)
         .allMatch(report -> report.at("/loads/failed").asInt(-1) == 0);
+    assertThat(reports.getLast().at("/background/refusals").asInt()).isPositive();
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
+import java.util.random.RandomGenerator;
 
 /** One client of a {@link ReaderJob}. It runs on its own thread until {@code stopSignal}. */
 record BackgroundReader(
@@ -22,6 +23,7 @@ record BackgroundReader(
     Driver driver,
     CoordinatorClient coordinator,
     QueryGenerator generator,
+    RandomGenerator random,
     CountDownLatch stopSignal,
     RequestLog log)
     implements Runnable {
@@ -60,7 +62,8 @@ record BackgroundReader(
     ResultSet result =
         statement.executeQuery(
             isAdHoc
-                ? QuerySql.formatQuery(driver.getDatabase(), query)
+                ? QuerySql.formatScanningQuery(
+                    driver.getDatabase(), query, random.nextInt(1, Integer.MAX_VALUE))
                 : QuerySql.formatExport(driver.getDatabase(), table));
     long firstRowNanos = DriverClock.readNanos();
     Answer answer =

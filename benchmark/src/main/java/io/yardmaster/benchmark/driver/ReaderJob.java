@@ -2,7 +2,7 @@ package io.yardmaster.benchmark.driver;
 
 /** The large queries that closed-loop clients repeat beside the measured traffic. */
 public enum ReaderJob {
-  /** Ad hoc aggregates over 30 to 180 days of the largest table. */
+  /** Ad hoc aggregates over 30 to 180 days of the largest table, which no cache can answer. */
   AD_HOC(100),
   /** All rows of the largest table, read as fast as they come. */
   EXPORT(3),

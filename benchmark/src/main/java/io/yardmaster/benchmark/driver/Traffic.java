@@ -2,6 +2,7 @@ package io.yardmaster.benchmark.driver;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.yardmaster.benchmark.heavy.HeavyDatabase;
 import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.benchmark.workload.LoadShape;
 import io.yardmaster.benchmark.workload.QueryGenerator;
@@ -127,8 +128,22 @@ public final class Traffic {
         Iterables.limit(Iterables.cycle(driver.getTrafficClients()), job.clientCount)) {
       BackgroundReader reader =
           new BackgroundReader(
-              job, driver, coordinator, createQueryGenerator(1), stopSignal, backgroundRequests);
+              job,
+              driver,
+              coordinator,
+              createQueryGenerator(1),
+              seeds.split(),
+              stopSignal,
+              backgroundRequests);
       generators.add(CompletableFuture.runAsync(reader, Thread::startVirtualThread));
+    }
+  }
+
+  /** Repeats the request of the case that {@code database} was created for. */
+  public void startHeavyClients(HeavyDatabase database) {
+    HeavyClients clients = new HeavyClients(database, stopSignal, backgroundRequests);
+    for (int index = 0; index < database.heavyCase().getClientCount(); index++) {
+      startGenerator("heavy-client", clients::repeatRequests);
     }
   }
 

@@ -41,6 +41,19 @@ public final class QuerySql {
         QuerySql::formatLiteral);
   }
 
+  /**
+   * Returns SQL that must read every row, like an analyst's own calculation. Its added predicate is
+   * always true, but depends on {@code divisor} and on a column that differs in each row.
+   */
+  public static String formatScanningQuery(String database, Query query, int divisor) {
+    return formatSelect(
+        database,
+        "",
+        "audit_code %% %1$d < %1$d AND ".formatted(divisor),
+        query,
+        QuerySql::formatLiteral);
+  }
+
   /** Returns SQL with parameter markers, and appends their values to {@code parameters}. */
   public static String formatPreparedQuery(String database, Query query, List<Object> parameters) {
     return formatSelect(

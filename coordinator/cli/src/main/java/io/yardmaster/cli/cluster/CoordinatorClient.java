@@ -102,6 +102,11 @@ public record CoordinatorClient(
   /** Sends one Stream Load and returns its reply. */
   public JsonNode sendStreamLoad(
       String database, String table, Map<String, String> headers, String body) {
+    return sendStreamLoad(database, table, headers, body.getBytes(UTF_8));
+  }
+
+  public JsonNode sendStreamLoad(
+      String database, String table, Map<String, String> headers, byte[] body) {
     return sendPut("/api/%s/%s/_stream_load".formatted(database, table), headers, body);
   }
 
@@ -110,20 +115,19 @@ public record CoordinatorClient(
     return sendPut(
         "/api/%s/_stream_load_2pc".formatted(database),
         Map.of("txn_id", Long.toString(transactionId), "txn_operation", operation),
-        "");
+        new byte[0]);
   }
 
-  private JsonNode sendPut(String path, Map<String, String> headers, String body) {
+  private JsonNode sendPut(String path, Map<String, String> headers, byte[] body) {
     try {
       HttpURLConnection connection = openHttp(path, REQUEST_TIMEOUT);
       connection.setRequestMethod("PUT");
       headers.forEach(connection::setRequestProperty);
-      byte[] bytes = body.getBytes(UTF_8);
       connection.setDoOutput(true);
       // Streaming mode also keeps HttpURLConnection from silently sending the request again.
-      connection.setFixedLengthStreamingMode(bytes.length);
+      connection.setFixedLengthStreamingMode(body.length);
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(bytes);
+        output.write(body);
       }
       return JSON.readTree(readBody(connection));
     } catch (IOException e) {
