@@ -10,6 +10,8 @@ public enum MemoryShare {
   UNREAD_RESULTS,
   /** Cached results. */
   RESULT_CACHE,
+  /** The hash tables in which cached results are built and compacted. */
+  CACHE_MERGES,
 
   /** The changed rows that advance cached results to later versions. */
   DELTAS,

@@ -88,6 +88,7 @@ final class MemoryTree {
             RESULT_CACHE_BYTES.name(),
             cacheBytes - deltaBytes,
             RESULT_CACHE_PERCENT),
+        new Branch(MemoryShare.CACHE_MERGES, DERIVED_LIMIT, cacheBytes / 3 * 2, 2),
         new Branch(MemoryShare.DELTAS, DERIVED_LIMIT, deltaBytes, RESULT_CACHE_PERCENT),
         new Branch(MemoryShare.STATEMENT_TEXT, DERIVED_LIMIT, heapBytes / 8, 2),
         new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 4, 2),

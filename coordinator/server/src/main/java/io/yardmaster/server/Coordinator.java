@@ -230,7 +230,7 @@ public final class Coordinator implements AutoCloseable {
 
     removalHandler.registerMethods(cluster);
 
-    awaitWarmUp(cluster);
+    awaitWarmUp(cluster, sessions);
     ConnectionLimiter mysqlConnections =
         admission.createMysqlConnectionLimiter(settings.get(StatementSettings.MAX_CONNECTIONS));
     ConnectionLimiter httpConnections =
@@ -242,9 +242,9 @@ public final class Coordinator implements AutoCloseable {
   }
 
   /** Without a master it gives up early, so that {@code /api/ready} can tell an operator why. */
-  private void awaitWarmUp(ClusterContext cluster) {
+  private void awaitWarmUp(ClusterContext cluster, SessionManager sessions) {
     warmUp
-        .runRemainingSteps(cluster.metadata())
+        .runRemainingSteps(cluster.metadata(), sessions)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

@@ -7,6 +7,7 @@ import io.yardmaster.master.MasterWarmUp;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.PlannerWarmUp;
 import io.yardmaster.sql.SqlTextParser;
+import io.yardmaster.statement.SessionManager;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -34,6 +35,7 @@ final class WarmUp {
           "io.yardmaster.metadata.",
           "io.yardmaster.protocol.",
           "io.yardmaster.query.",
+          "io.yardmaster.resultcache.",
           "io.yardmaster.server.",
           "io.yardmaster.statement.");
 
@@ -52,8 +54,10 @@ final class WarmUp {
     plannerWarmUp.thenRunAsync(WarmUp::warmUpMaster, NEW_THREAD);
   }
 
-  /** Completes once the coordinator has caught up with a master and its code is loaded. */
-  CompletableFuture<?> runRemainingSteps(MetadataView metadata) {
+  /**
+   * Completes once the coordinator has caught up with a master and its code and caches are warm.
+   */
+  CompletableFuture<?> runRemainingSteps(MetadataView metadata, SessionManager sessions) {
     return catchUp(metadata)
         .thenCompose(
             image ->
@@ -63,6 +67,7 @@ final class WarmUp {
                     : CompletableFuture.allOf(
                             plannerWarmUp,
                             CompletableFuture.runAsync(WarmUp::linkClasses, NEW_THREAD))
+                        .thenCompose(_ -> sessions.replayPeerQueries())
                         .thenCompose(_ -> catchUp(metadata)));
   }
 

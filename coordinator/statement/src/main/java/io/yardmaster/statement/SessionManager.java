@@ -16,6 +16,7 @@ import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.SessionVariables;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 
 /** The entry point of the SQL front end: opens sessions for authenticated clients. Thread-safe. */
 public final class SessionManager {
@@ -26,6 +27,7 @@ public final class SessionManager {
   private final StatementDispatcher dispatcher;
   private final StatementRecorder recorder;
   private final Diagnostics diagnostics;
+  private final QuerySample sample;
 
   public SessionManager(
       ClusterContext cluster,
@@ -49,7 +51,17 @@ public final class SessionManager {
             new QueryRunner(parser, planner, executor),
             loads,
             diagnostics.incidents());
-    this.recorder = new StatementRecorder(cluster.settings(), cluster.meterRegistry(), diagnostics);
+    this.sample = new QuerySample(cluster);
+    this.recorder =
+        new StatementRecorder(cluster.settings(), cluster.meterRegistry(), diagnostics, sample);
+  }
+
+  /** Warms this coordinator up with its peers' recent queries, for a few seconds at most. */
+  public CompletableFuture<?> replayPeerQueries() {
+    return sample
+        .fetchPeerQueries()
+        .thenCompose(
+            new QueryWarmUp(cluster, admission, globalVariables, dispatcher)::replayQueries);
   }
 
   /** Separate from {@link #openSession}, because MySQL sends the id before authentication. */

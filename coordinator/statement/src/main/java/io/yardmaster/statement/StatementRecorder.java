@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class StatementRecorder {
   private final MeterRegistry registry;
   private final Diagnostics diagnostics;
+  private final QuerySample sample;
   private final Timer queryTimer;
   private final Timer writeTimer;
   private final Duration slowThreshold;
   private final boolean auditsQueries;
 
-  StatementRecorder(Settings settings, MeterRegistry registry, Diagnostics diagnostics) {
+  StatementRecorder(
+      Settings settings, MeterRegistry registry, Diagnostics diagnostics, QuerySample sample) {
+    this.sample = sample;
     this.diagnostics = diagnostics;
     this.registry = registry;
     this.queryTimer = registry.timer("yardmaster.statement.duration", "kind", "query");
@@ -43,6 +46,8 @@ final class StatementRecorder {
     }
     if (error != null) {
       registry.counter("yardmaster.statement.errors", "code", error.name()).increment();
+    } else {
+      sample.offerStatement(context, duration);
     }
     boolean isSlow = duration.compareTo(slowThreshold) >= 0;
     diagnostics.recordStatement(context, rowCount, failure, isSlow);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Gauge;
 import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Setting;
@@ -293,6 +294,22 @@ class ResultCacheTest {
 
     assertThat(fixture.getCount(METRIC_PREFIX + "evictions")).isPositive();
     assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
+  void reservesNoMemoryOfEntriesForARunningBuild() {
+    makePartitionsLarge();
+    runAndCountScannedTablets(dashboard);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+    CompletableFuture<List<String>> rows = fixture.startReader(fixture.openResult(dashboard));
+    Gauge cacheBytes = fixture.meterRegistry.get(METRIC_PREFIX + "bytes").gauge();
+    double bytesBeforeFirstStep = cacheBytes.value();
+
+    fixture.advanceClock(Duration.ofMillis(150));
+
+    assertThat(fixture.getCount(METRIC_PREFIX + "build_rows", "result", "merged")).isPositive();
+    assertThat(cacheBytes.value()).isEqualTo(bytesBeforeFirstStep);
+    fixture.awaitRows(rows);
   }
 
   @Test

@@ -95,7 +95,6 @@ final class BuildScheduler {
                 listTablets(claims),
                 scanner,
                 1,
-                store,
                 services,
                 services.executor()));
   }
@@ -138,7 +137,6 @@ final class BuildScheduler {
         partitions,
         queue.createQueuedScanner(scanner, priority),
         maxRunningStepCount,
-        store,
         services,
         buildExecutor);
   }
@@ -237,8 +235,11 @@ final class BuildScheduler {
   private void fulfillClaim(CacheEntry.Claim claim, EntryState state, Counter counter) {
     counter.increment();
     policy.recordStateBytes(claim, state.getRetainedBytes());
-    store.evictEntriesFor(state.getRetainedBytes());
+    if (state.getRetainedBytes() > services.memory().getFreeAmount()) {
+      store.evictEntriesFor(state.getRetainedBytes());
+    }
     claim.fulfill(state);
+    store.evictEntriesFor(0); // The new entry competes with the others.
   }
 
   private void abandonClaim(CacheEntry.Claim claim, Throwable failure) {

@@ -4,10 +4,8 @@ import io.yardmaster.engine.EngineException;
 import io.yardmaster.resultcache.view.Compaction;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Runs the {@link Compaction}s that are due, one at a time, in the cache's memory. Thread-safe. */
+/** Runs the {@link Compaction}s that are due, one at a time. Thread-safe. */
 final class EntryCompactor {
-  /** The share of the budget that one compaction may evict entries for. */
-  private static final double MAX_WORKING_SHARE = 0.25;
 
   private final EntryServices services;
   private final EntryStore store;
@@ -23,7 +21,7 @@ final class EntryCompactor {
     if (isRunning.getAndSet(true)) {
       return;
     }
-    long maxWorkingBytes = (long) (MAX_WORKING_SHARE * services.memory().getLimit());
+    long maxWorkingBytes = services.mergeMemory().getLimit() / 3;
     try {
       for (CacheEntry entry : store.listStoredEntries()) {
         entry
@@ -39,8 +37,7 @@ final class EntryCompactor {
   private void compactEntry(CacheEntry entry, Compaction compaction) {
     long workingBytes = compaction.estimateWorkingBytes();
 
-    store.evictEntriesFor(workingBytes);
-    if (!services.memory().tryReserve(workingBytes)) {
+    if (!services.mergeMemory().tryReserve(workingBytes)) {
       return;
     }
     try {
@@ -50,7 +47,7 @@ final class EntryCompactor {
       entry.dropStates(MissCause.GAP);
 
     } finally {
-      services.memory().release(workingBytes);
+      services.mergeMemory().release(workingBytes);
     }
   }
 }

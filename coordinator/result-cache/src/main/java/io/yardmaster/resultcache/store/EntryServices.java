@@ -8,7 +8,14 @@ import java.util.concurrent.Executor;
 /**
  * What all entries of one cache share.
  *
+ * @param mergeMemory for builds and compactions. They need ten times the size of their result for a
+ *     moment, which must not evict entries.
  * @param executor runs the short tasks for which a query waits
  */
 record EntryServices(
-    EventLoop clock, Budget memory, DeltaSource deltas, Executor executor, CacheMetrics metrics) {}
+    EventLoop clock,
+    Budget memory,
+    Budget mergeMemory,
+    DeltaSource deltas,
+    Executor executor,
+    CacheMetrics metrics) {}

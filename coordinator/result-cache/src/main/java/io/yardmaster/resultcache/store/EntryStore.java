@@ -67,10 +67,11 @@ final class EntryStore {
     return entries.values().stream().filter(entry -> entry.getReservedBytes() > 0).toList();
   }
 
-  /** Returns whether an entry of this size would outrank those that were evicted last. */
+  /** Returns whether an entry of this size fits, or would outrank those that were evicted last. */
   synchronized boolean wouldRetain(CacheEntry entry, long stateBytes, long nowNanos) {
-    return computeSavedCostPerByte(entry, stateBytes, nowNanos)
-        > evictedCostPerByte.getSum(nowNanos);
+    return !exceedsShare(stateBytes, LOW_WATERMARK)
+        || computeSavedCostPerByte(entry, stateBytes, nowNanos)
+            > evictedCostPerByte.getSum(nowNanos);
   }
 
   /** Evicts entries if {@code addedBytes} more would pass the high watermark. */

@@ -43,6 +43,7 @@ public final class ResultCache {
         new EntryServices(
             admission.getClock(),
             admission.getMemory(MemoryShare.RESULT_CACHE),
+            admission.getMemory(MemoryShare.CACHE_MERGES),
             environment.deltas(),
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));

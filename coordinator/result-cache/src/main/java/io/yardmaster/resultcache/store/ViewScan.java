@@ -48,7 +48,7 @@ final class ViewScan {
   private final List<PartitionTablets> partitions;
   private final ViewScanner scanner;
   private final long maxRunningStepCount;
-  private final EntryStore store;
+
   private final CacheMetrics metrics;
   private final Executor executor;
   private final long maxBuilderBytes;
@@ -71,7 +71,6 @@ final class ViewScan {
       List<PartitionTablets> partitions,
       ViewScanner scanner,
       long maxRunningStepCount,
-      EntryStore store,
       EntryServices services,
       Executor workers) {
     this.definition = definition;
@@ -79,13 +78,13 @@ final class ViewScan {
     this.partitions = partitions;
     this.scanner = scanner;
     this.maxRunningStepCount = maxRunningStepCount;
-    this.store = store;
+
     this.executor = MoreExecutors.newSequentialExecutor(workers);
-    this.memory = new Reservation(services.memory());
+    this.memory = new Reservation(services.mergeMemory());
     this.metrics = services.metrics();
     this.maxBuilderBytes =
         Math.min(
-            services.memory().getLimit() / 3,
+            services.mergeMemory().getLimit() / 2,
             definition instanceof MaintainedDefinition ? Long.MAX_VALUE : MAX_SINGLE_VERSION_BYTES);
   }
 
@@ -189,7 +188,7 @@ final class ViewScan {
     if (byteCount > maxBuilderBytes) {
       throw new OversizedStateException(rows.partitionId(), byteCount);
     }
-    store.evictEntriesFor(byteCount - previousBytes);
+
     reservedBytes += byteCount - previousBytes;
     memory.growTo(reservedBytes);
   }
