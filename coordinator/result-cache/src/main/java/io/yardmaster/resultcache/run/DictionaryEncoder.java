@@ -3,11 +3,10 @@ package io.yardmaster.resultcache.run;
 import io.yardmaster.engine.operator.RowOrder;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /** Replaces each value of a column by its rank among the distinct values. NULL has the lowest. */
@@ -21,9 +20,11 @@ final class DictionaryEncoder {
   DictionaryEncoder(Vector values) {
     // Floating-point values are compared by their bits, so that -0 does not become 0.
     DataType hashedType = Types.isFloatingPoint(values.getType()) ? Types.BIGINT : values.getType();
-    KeyTable table = new KeyTable(List.of(hashedType));
-    ranks = table.addKeys(Batch.of(values.size(), values.withType(hashedType)));
-    Vector distinctValues = table.getKeys().getColumn(0).withType(values.getType());
+    KeyNumbering numbering =
+        KeyNumbering.create(
+            List.of(hashedType), List.of(Batch.of(values.size(), values.withType(hashedType))));
+    ranks = numbering.ids().getFirst();
+    Vector distinctValues = numbering.keys().getColumn(0).withType(values.getType());
     int[] sortedIds = sortValues(distinctValues);
     dictionary = distinctValues.select(sortedIds, sortedIds.length);
     int[] ranksById = new int[sortedIds.length];
@@ -75,8 +76,13 @@ final class DictionaryEncoder {
     if (!values.hasIntegerSlots() || values.mayHaveNulls()) {
       return ASCENDING.sortRows(Batch.of(values.size(), values));
     }
-    int[] rows = Batch.createRowRange(0, values.size());
-    LongArrays.radixSortIndirect(rows, values.getSlots(), 0, rows.length, /* stable= */ false);
-    return rows;
+    // Sorting the values and looking up their rows is faster than an indirect sort.
+    long[] sortedValues = Arrays.copyOf(values.getSlots(), values.size());
+    Arrays.sort(sortedValues);
+    List<Batch> batches =
+        List.of(
+            Batch.of(values.size(), values),
+            Batch.of(values.size(), Vector.wrap(values.getType(), sortedValues)));
+    return KeyNumbering.create(List.of(values.getType()), batches).ids().getLast();
   }
 }

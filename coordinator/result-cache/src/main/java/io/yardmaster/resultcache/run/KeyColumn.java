@@ -60,6 +60,15 @@ public final class KeyColumn {
     return ranks.findLowerBound(rank, start, end);
   }
 
+  /** Returns the end of each rank's rows. */
+  PackedLongs findValueEnds() {
+    long[] ends = new long[getCardinality()];
+    for (int row = 0; row < ranks.size(); row++) {
+      ends[getRank(row)] = row + 1L;
+    }
+    return PackedLongs.pack(ends, ends.length);
+  }
+
   /** Returns the rank of each range's first row. */
   int[] getRanks(RowRanges ranges) {
     int[] selectedRanks = new int[ranges.size()];

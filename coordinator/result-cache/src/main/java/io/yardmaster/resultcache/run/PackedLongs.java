@@ -1,10 +1,8 @@
 package io.yardmaster.resultcache.run;
 
 import com.google.common.io.ByteArrayDataOutput;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import io.yardmaster.engine.vector.LittleEndian;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * An immutable array in frame-of-reference encoding: each block of 64 values stores its minimum,
@@ -14,9 +12,7 @@ import java.nio.ByteOrder;
 final class PackedLongs {
   static final int BLOCK_SHIFT = 6;
   static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final PackedLongs EMPTY = pack(new long[0], 0);
 
   /** The object and the headers of its arrays. */
   private static final int OVERHEAD_BYTES = 80;
@@ -67,7 +63,7 @@ final class PackedLongs {
       for (int index = block * BLOCK_SIZE; index < end; index++) {
         pendingBits |= (values[index] - minimums[block]) << pendingBitCount;
         pendingBitCount += width;
-        WORDS.set(bytes, offset, pendingBits);
+        LittleEndian.write(bytes, offset, Long.BYTES, pendingBits);
         offset += pendingBitCount >>> 3;
         pendingBits = pendingBitCount == Long.SIZE ? 0 : pendingBits >>> (pendingBitCount & ~7);
         pendingBitCount &= 7;
@@ -143,7 +139,8 @@ final class PackedLongs {
 
   /**
    * Returns the first index in [{@code start}, {@code end}) with at least {@code value}, or {@code
-   * end}. The values in that range must be ascending. The cost is logarithmic in the distance.
+   * end}. The values must not be negative, and must ascend in that range. The cost is logarithmic
+   * in the distance.
    */
   int findLowerBound(long value, int start, int end) {
     if (start == end || get(start) >= value) {
@@ -161,17 +158,12 @@ final class PackedLongs {
         block += step;
       }
     }
-    int low = Math.max(start, block * BLOCK_SIZE) + 1;
-    int high = block + 1 < endBlock ? (block + 1) * BLOCK_SIZE : end;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (get(middle) < value) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int low = Math.max(start, block * BLOCK_SIZE);
+    int nextBlockStart = (block + 1) * BLOCK_SIZE;
+    if (block + 1 == endBlock && nextBlockStart < end && get(nextBlockStart) < value) {
+      low = nextBlockStart;
     }
-    return low;
+    return findLastBelow(value, low, end) + 1;
   }
 
   long getRetainedBytes() {
@@ -181,12 +173,29 @@ final class PackedLongs {
         + (long) Integer.BYTES * wordOffsets.length;
   }
 
+  /** Searches the block of {@code start}, whose value is below {@code value}, without branching. */
+  private int findLastBelow(long value, int start, int end) {
+    int block = start >>> BLOCK_SHIFT;
+    int firstWord = wordOffsets[block];
+    int width = wordOffsets[block + 1] - firstWord;
+    long difference = value - minimums[block];
+    int offset = start & (BLOCK_SIZE - 1);
+    for (int length = Math.min(end - start, BLOCK_SIZE - offset);
+        length > 1;
+        length -= length >>> 1) {
+      int half = length >>> 1;
+      offset +=
+          half & (int) ((readBits(firstWord, (offset + half) * width, width) - difference) >> 63);
+    }
+    return block * BLOCK_SIZE + offset;
+  }
+
   private static byte[] allocateWords(int wordCount) {
     return new byte[Math.multiplyExact(wordCount + 1, Long.BYTES)];
   }
 
   private long readBits(int firstWord, int bit, int width) {
-    long word = (long) WORDS.get(bytes, firstWord * Long.BYTES + (bit >>> 3));
+    long word = LittleEndian.readLong(bytes, firstWord * Long.BYTES + (bit >>> 3));
     return (word >>> (bit & 7)) & (width == Long.SIZE ? -1 : (1L << width) - 1);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SkipScan {
   private final List<KeyColumn> keys;
   private final int[] sortOrder;
+  private final PackedLongs firstKeyEnds;
   private final BitSet groupKeys;
 
   /** Null for a key without comparisons. */
@@ -22,9 +23,10 @@ final class SkipScan {
   /** The length of the shortest prefix of the sort order with all compared and grouped keys. */
   private int levelCount;
 
-  SkipScan(List<KeyColumn> keys, int[] sortOrder, BitSet groupKeys) {
+  SkipScan(List<KeyColumn> keys, int[] sortOrder, PackedLongs firstKeyEnds, BitSet groupKeys) {
     this.keys = keys;
     this.sortOrder = sortOrder;
+    this.firstKeyEnds = firstKeyEnds;
     this.groupKeys = groupKeys;
     matchingRanks = new BitSet[keys.size()];
   }
@@ -62,17 +64,16 @@ final class SkipScan {
       return;
     }
     KeyColumn key = keys.get(sortOrder[level]);
+    int rank = matches.nextSetBit(key.getRank(start));
     int row = start;
-    while (row < end) {
-      int rank = matches.nextSetBit(key.getRank(row));
-      if (rank < 0) {
-        return;
-      }
-      int matchStart = key.findFirstRow(rank, row, end);
-      row = key.findFirstRow(matches.nextClearBit(rank), matchStart, end);
-      if (matchStart < row) {
+    while (rank >= 0) {
+      row = key.findFirstRow(rank, row, end);
+      if (row < end && matches.get(key.getRank(row))) {
+        int matchStart = row;
+        row = key.findFirstRow(matches.nextClearBit(key.getRank(row)), row + 1, end);
         scanMatches(level, matchStart, row);
       }
+      rank = row < end ? matches.nextSetBit(key.getRank(row)) : -1;
     }
   }
 
@@ -85,7 +86,9 @@ final class SkipScan {
       KeyColumn key = keys.get(sortOrder[level]);
       int row = start;
       while (row < end) {
-        int valueEnd = key.findFirstRow(key.getRank(row) + 1, row + 1, end);
+        int rank = key.getRank(row);
+        int valueEnd =
+            level == 0 ? (int) firstKeyEnds.get(rank) : key.findFirstRow(rank + 1, row + 1, end);
         scanLevel(level + 1, row, valueEnd);
         row = valueEnd;
       }

@@ -31,12 +31,17 @@ public final class SortedRun {
   private final List<KeyColumn> keys;
   private final List<StoredColumn> values;
 
+  /** For each value of the first of several sort keys, the end of its rows. */
+  private final PackedLongs firstKeyEnds;
+
   private SortedRun(
       int rowCount, int[] sortOrder, List<KeyColumn> keys, List<StoredColumn> values) {
     this.rowCount = rowCount;
     this.sortOrder = sortOrder;
     this.keys = List.copyOf(keys);
     this.values = List.copyOf(values);
+    firstKeyEnds =
+        sortOrder.length > 1 ? keys.get(sortOrder[0]).findValueEnds() : PackedLongs.EMPTY;
   }
 
   /**
@@ -132,7 +137,7 @@ public final class SortedRun {
    * index in {@code groupKeys} are constant.
    */
   public RowRanges findRanges(List<KeyComparison> comparisons, BitSet groupKeys) {
-    return new SkipScan(keys, sortOrder, groupKeys).findRanges(comparisons, rowCount);
+    return new SkipScan(keys, sortOrder, firstKeyEnds, groupKeys).findRanges(comparisons, rowCount);
   }
 
   /**
@@ -188,7 +193,7 @@ public final class SortedRun {
   }
 
   public long getRetainedBytes() {
-    long byteCount = OVERHEAD_BYTES;
+    long byteCount = OVERHEAD_BYTES + firstKeyEnds.getRetainedBytes();
     for (KeyColumn key : keys) {
       byteCount += key.getRetainedBytes();
     }

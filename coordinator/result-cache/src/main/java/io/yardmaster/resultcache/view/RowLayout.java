@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.view;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
@@ -12,6 +13,7 @@ import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.KeyNumbering;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,27 +56,24 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
 
   /** Returns an aggregator that combines the rows with equal keys into one. */
   Aggregator createMerger() {
-    int keyCount = getKeyCount();
-    List<Aggregator.AggregateCall> calls = new ArrayList<>(measures.size());
-    for (Measure measure : measures) {
-      int column = keyCount + calls.size();
-      List<Integer> arguments =
-          measure.isExtremum() && measure.arguments().size() > 1
-              ? List.of(column, keyCount + measures.indexOf(measure.getKeyMeasure()))
-              : List.of(column);
-      PlanNode.Aggregate.Function function =
-          measure.isCount() ? PlanNode.Aggregate.Function.SUM : measure.function();
-      calls.add(
-          new Aggregator.AggregateCall(
-              Accumulator.create(function, Types.select(types, arguments)), arguments, false));
-    }
-    return new Aggregator(types, listIndexes(0, keyCount), calls);
+    return new Aggregator(types, listIndexes(0, getKeyCount()), createMergeCalls());
   }
 
-  Batch mergeRows(Iterable<Batch> batches) {
-    Aggregator merger = createMerger();
-    batches.forEach(merger::addBatch);
-    return merger.finish();
+  /** Like {@link #createMerger}, but allocates each array once, at its final size. */
+  Batch mergeRows(Iterable<Batch> input) {
+    List<Batch> batches = ImmutableList.copyOf(input);
+    KeyNumbering groups = KeyNumbering.create(types.subList(0, getKeyCount()), batches);
+    Batch keys = getKeyCount() == 0 ? Batch.of(1) : groups.keys();
+    List<Vector> results = new ArrayList<>();
+    for (Aggregator.AggregateCall call : createMergeCalls()) {
+      call.accumulator().growTo(keys.getRowCount());
+      for (int index = 0; index < batches.size(); index++) {
+        call.accumulator()
+            .addRows(groups.ids().get(index), batches.get(index).selectColumns(call.arguments()));
+      }
+      results.add(call.accumulator().finish(keys.getRowCount()));
+    }
+    return keys.appendColumns(Batch.of(keys.getRowCount(), results.toArray(Vector[]::new)));
   }
 
   /** Returns the rows that cancel {@code rows}. All measures must be invertible. */
@@ -109,6 +108,24 @@ record RowLayout(List<DataType> types, List<Measure> measures) {
               ? replaceNullsWithZero(values)
               : values;
         });
+  }
+
+  private List<Aggregator.AggregateCall> createMergeCalls() {
+    int keyCount = getKeyCount();
+    List<Aggregator.AggregateCall> calls = new ArrayList<>(measures.size());
+    for (Measure measure : measures) {
+      int column = keyCount + calls.size();
+      List<Integer> arguments =
+          measure.isExtremum() && measure.arguments().size() > 1
+              ? List.of(column, keyCount + measures.indexOf(measure.getKeyMeasure()))
+              : List.of(column);
+      PlanNode.Aggregate.Function function =
+          measure.isCount() ? PlanNode.Aggregate.Function.SUM : measure.function();
+      calls.add(
+          new Aggregator.AggregateCall(
+              Accumulator.create(function, Types.select(types, arguments)), arguments, false));
+    }
+    return calls;
   }
 
   private static boolean isZero(Batch rows, int row, int keyCount) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.resultcache.run.KeyNumbering;
 import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;

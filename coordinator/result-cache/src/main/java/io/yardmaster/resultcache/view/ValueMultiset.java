@@ -4,9 +4,12 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.run.KeyColumn;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.yardmaster.resultcache.run.KeyNumbering;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /** Finds the values of a key that have rows, over runs with different dictionaries. */
 final class ValueMultiset {
@@ -15,19 +18,22 @@ final class ValueMultiset {
   private record Source(RunSelection selection, KeyColumn key, int[] idsByRank) {}
 
   private final List<Source> sources = new ArrayList<>();
-  private final Vector valuesById;
+  private final OptionalInt nullId;
   private final long[] chunkRanks = new long[CHUNK_ROW_COUNT];
   private final long[] chunkRowCounts = new long[CHUNK_ROW_COUNT];
 
   /**
-   * Exact while negative. After the first row of a base, a positive count is only a lower bound.
+   * A value is counted if its mark is {@link #currentMark}. It has the negated mark while its rows
+   * so far add up to at most 0, and any other mark before its first row.
    */
+  private final int[] marksById;
+
+  /** The sum of the row counts of each value that has the negated mark. */
   private final long[] rowCountsById;
 
-  /** Has every id whose row count is not zero, possibly several times. */
-  private int[] touchedIds;
-
-  private int touchedCount;
+  private final IntArrayList changedIds = new IntArrayList();
+  private int currentMark = 1;
+  private int distinctCount;
 
   /** Creates an empty multiset for the group expression at {@code groupIndex}. */
   ValueMultiset(List<RunSelection> selections, int groupIndex, DataType type) {
@@ -49,9 +55,13 @@ final class ValueMultiset {
         idsByRank[ranks[index]] = ids[index];
       }
     }
-    valuesById = numbering.keys().getColumn(0);
+    Vector valuesById = numbering.keys().getColumn(0);
+    nullId =
+        IntStream.range(0, valuesById.mayHaveNulls() ? valuesById.size() : 0)
+            .filter(valuesById::isNull)
+            .findFirst();
+    marksById = new int[valuesById.size()];
     rowCountsById = new long[valuesById.size()];
-    touchedIds = new int[valuesById.size() + CHUNK_ROW_COUNT];
   }
 
   /** Adds selected rows of one selection. The rows of changes must precede those of all bases. */
@@ -59,9 +69,10 @@ final class ValueMultiset {
     Source source = sources.get(selectionIndex);
     for (int chunkStart = start; chunkStart < end; chunkStart += CHUNK_ROW_COUNT) {
       int rowCount = Math.min(end - chunkStart, CHUNK_ROW_COUNT);
-      touchedIds = IntArrays.grow(touchedIds, touchedCount + rowCount);
+
       source.key().readRanks(chunkStart, chunkStart + rowCount, chunkRanks);
       if (source.selection().isBase()) {
+        countChangedValues();
         addBaseRows(source, chunkStart, rowCount);
       } else {
         addChanges(source, chunkStart, rowCount);
@@ -71,43 +82,55 @@ final class ValueMultiset {
 
   /** Returns the number of values other than NULL that have rows, and removes all rows. */
   int countDistinctAndClear() {
-    int distinctCount = 0;
-    for (int index = 0; index < touchedCount; index++) {
-      int id = touchedIds[index];
-      distinctCount += rowCountsById[id] > 0 && !valuesById.isNull(id) ? 1 : 0;
-      rowCountsById[id] = 0;
-    }
-    touchedCount = 0;
-    return distinctCount;
+    countChangedValues();
+    boolean hasNull = nullId.isPresent() && marksById[nullId.getAsInt()] == currentMark;
+    int valueCount = distinctCount - (hasNull ? 1 : 0);
+    distinctCount = 0;
+    currentMark++;
+    return valueCount;
   }
 
   private void addChanges(Source source, int start, int rowCount) {
     source.selection().run().readValues(0, start, start + rowCount, chunkRowCounts);
     for (int row = 0; row < rowCount; row++) {
       int id = source.idsByRank()[(int) chunkRanks[row]];
-      touchedIds[touchedCount] = id;
-      touchedCount += countZero(rowCountsById[id]);
+      if (marksById[id] != -currentMark) {
+        marksById[id] = -currentMark;
+        rowCountsById[id] = 0;
+        changedIds.add(id);
+      }
       rowCountsById[id] += chunkRowCounts[row];
+    }
+  }
+
+  private void countChangedValues() {
+    while (!changedIds.isEmpty()) {
+      countIfPositive(changedIds.popInt());
     }
   }
 
   /** A base's row count is positive, so it is unpacked only if changes may have retracted it. */
   private void addBaseRows(Source source, int start, int rowCount) {
     int[] idsByRank = source.idsByRank();
-    int[] ids = touchedIds;
-    int idCount = touchedCount;
+    int mark = currentMark;
+    int newValueCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int id = idsByRank[(int) chunkRanks[row]];
-      long count = rowCountsById[id];
-      ids[idCount] = id;
-      idCount += countZero(count);
-      rowCountsById[id] = count < 0 ? count + source.selection().run().getValue(0, start + row) : 1;
+      if (marksById[id] == -mark) {
+        rowCountsById[id] += source.selection().run().getValue(0, start + row);
+        countIfPositive(id);
+      } else {
+        newValueCount += Integer.signum(mark - marksById[id]); // A branch would be mispredicted.
+        marksById[id] = mark;
+      }
     }
-    touchedCount = idCount;
+    distinctCount += newValueCount;
   }
 
-  /** Returns 1 for 0 and otherwise 0. A branch on this would be mispredicted in most rows. */
-  private static int countZero(long value) {
-    return Long.numberOfLeadingZeros(value) / Long.SIZE;
+  private void countIfPositive(int id) {
+    if (rowCountsById[id] > 0) {
+      marksById[id] = currentMark;
+      distinctCount++;
+    }
   }
 }

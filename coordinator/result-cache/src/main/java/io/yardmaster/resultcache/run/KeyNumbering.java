@@ -1,13 +1,16 @@
-package io.yardmaster.resultcache.view;
+package io.yardmaster.resultcache.run;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.KeyTable;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,20 +22,68 @@ import java.util.List;
  * @param keys the distinct rows; a row's index is its id
  * @param ids for each batch, the id of each of its rows
  */
-record KeyNumbering(Batch keys, List<int[]> ids) {
+public record KeyNumbering(Batch keys, List<int[]> ids) {
   /** Clearing this many slots takes about as long as hashing one row. */
   private static final long MAX_DIRECT_SLOTS_PER_ROW = 8;
 
-  static KeyNumbering create(List<DataType> types, List<Batch> batches) {
-    if (types.size() == 1
-        && !batches.isEmpty()
-        && Iterables.all(batches, batch -> hasOnlyIntegers(batch.getColumn(0)))) {
-      return numberIntegers(
-          types.getFirst(), Lists.transform(batches, batch -> batch.getColumn(0)));
+  /** For more columns, one pass that hashes them all is faster than two passes for each. */
+  private static final int MAX_PAIRED_COLUMN_COUNT = 3;
+
+  /** Numbers the rows by their first columns, which have {@code types}. */
+  public static KeyNumbering create(List<DataType> types, List<Batch> batches) {
+    if (!batches.isEmpty()) {
+      if (types.size() == 1
+          && Iterables.all(batches, batch -> hasOnlyIntegers(batch.getColumn(0)))) {
+        return numberIntegers(
+            types.getFirst(), Lists.transform(batches, batch -> batch.getColumn(0)));
+      }
+      // -0 and 0 are one value of a column, so a key could get the sign of another.
+      if (types.size() > 1
+          && types.size() <= MAX_PAIRED_COLUMN_COUNT
+          && !Iterables.any(types, Types::isFloatingPoint)) {
+        return numberPairs(types, batches);
+      }
     }
+    List<Integer> keyColumns = IntList.of(Batch.createRowRange(0, types.size()));
     KeyTable table = new KeyTable(types);
-    List<int[]> ids = List.copyOf(Lists.transform(batches, table::addKeys));
+    List<int[]> ids =
+        List.copyOf(
+            Lists.transform(batches, batch -> table.addKeys(batch.selectColumns(keyColumns))));
     return new KeyNumbering(table.getKeys(), ids);
+  }
+
+  /** Numbers the last column and the others apart, and then the pairs of their ids. */
+  private static KeyNumbering numberPairs(List<DataType> types, List<Batch> batches) {
+    List<Integer> lastColumn = List.of(types.size() - 1);
+    KeyNumbering prefixes = create(types.subList(0, types.size() - 1), batches);
+    KeyNumbering suffixes =
+        create(
+            List.of(types.getLast()),
+            Lists.transform(batches, batch -> batch.selectColumns(lastColumn)));
+    long suffixCount = suffixes.keys.getRowCount();
+    List<Vector> pairColumns = new ArrayList<>();
+    for (int[] prefixIds : prefixes.ids) {
+      int[] suffixIds = suffixes.ids.get(pairColumns.size());
+      long[] pairs = new long[prefixIds.length];
+      for (int row = 0; row < pairs.length; row++) {
+        pairs[row] = prefixIds[row] * suffixCount + suffixIds[row];
+      }
+      pairColumns.add(Vector.wrap(Types.BIGINT, pairs));
+    }
+    KeyNumbering pairs = numberIntegers(Types.BIGINT, pairColumns);
+    Vector distinctPairs = pairs.keys.getColumn(0);
+    int[] prefixRows = new int[distinctPairs.size()];
+    int[] suffixRows = new int[distinctPairs.size()];
+    for (int id = 0; id < prefixRows.length; id++) {
+      prefixRows[id] = (int) (distinctPairs.getLong(id) / suffixCount);
+      suffixRows[id] = (int) (distinctPairs.getLong(id) % suffixCount);
+    }
+    return new KeyNumbering(
+        prefixes
+            .keys
+            .selectRows(prefixRows, prefixRows.length)
+            .appendColumns(suffixes.keys.selectRows(suffixRows, suffixRows.length)),
+        pairs.ids);
   }
 
   private static boolean hasOnlyIntegers(Vector column) {

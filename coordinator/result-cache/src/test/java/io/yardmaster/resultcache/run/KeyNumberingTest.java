@@ -1,4 +1,4 @@
-package io.yardmaster.resultcache.view;
+package io.yardmaster.resultcache.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
