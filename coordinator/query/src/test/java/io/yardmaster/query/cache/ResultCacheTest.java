@@ -27,6 +27,7 @@ import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
+import io.yardmaster.resultcache.store.ResultCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -262,6 +263,36 @@ class ResultCacheTest {
 
     assertThat(LongStream.of(1, 2, 3, 99).mapToObj(panel).map(this::runAndCountScannedTablets))
         .containsExactly(TABLET_COUNT, TABLET_COUNT, 0, 0);
+  }
+
+  @Test
+  void buildsTheNextPaneOfASlidingWindowInAdvance() {
+    Table readings = warehouse.createUnpartitionedTable("readings", 1);
+    warehouse.loadRandomRows(readings, 100, random);
+    makePartitionsLarge();
+    restartExecutor(ResultCache.VERIFIED_ROWS_PER_SECOND, "0");
+    // The rows with a weight of 1 are at the start of a pane.
+    long paneStartSecond = 1_800_000_000;
+    Expr time =
+        Plans.createCall(
+            "multiply",
+            Plans.createColumn(TestWarehouse.WEIGHT),
+            Plans.createConstant(paneStartSecond));
+    LongFunction<LogicalPlan> panel =
+        endSecond ->
+            sumWeights(
+                scanTable(
+                    readings,
+                    Plans.createCall(
+                        "greater_or_equal", time, Plans.createConstant(endSecond - 900)),
+                    Plans.createCall("less", time, Plans.createConstant(endSecond))),
+                HUB);
+    runRepeatedly(panel.apply(paneStartSecond - 30), 4);
+
+    fixture.advanceClock(Duration.ofMinutes(1));
+
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(1);
+    assertThat(runAndCountScannedTablets(panel.apply(paneStartSecond + 30))).isZero();
   }
 
   @Test

@@ -14,6 +14,7 @@ final class EntryStatistics {
 
   private final DecayingSum savedCost = new DecayingSum();
   private long missedCost;
+  private long requestCount;
   private long lastRequestNanos;
   private OptionalLong stateBytes = OptionalLong.empty();
   private int failureCount;
@@ -25,6 +26,7 @@ final class EntryStatistics {
   }
 
   synchronized void recordHit(long scanCost, long nowNanos) {
+    requestCount++;
     savedCost.addAmount((double) scanCost, nowNanos);
     lastRequestNanos = nowNanos;
   }
@@ -32,6 +34,15 @@ final class EntryStatistics {
   synchronized void recordMiss(long scanCost, long nowNanos) {
     recordHit(scanCost, nowNanos);
     missedCost += scanCost;
+  }
+
+  /** Protects an entry that is built before its first request from eviction. */
+  synchronized void recordExpectedSaving(double cost, long nowNanos) {
+    savedCost.addAmount(cost, nowNanos);
+  }
+
+  synchronized long getRequestCount() {
+    return requestCount;
   }
 
   synchronized void recordBuild(long byteCount) {

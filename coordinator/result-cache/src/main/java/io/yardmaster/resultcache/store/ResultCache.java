@@ -35,6 +35,7 @@ public final class ResultCache {
   private final BuildScheduler scheduler;
   private final EntryRefresher refresher;
   private final EntryCompactor compactor;
+  private final PanePrefetcher prefetcher;
 
   private ResultCache(CacheEnvironment environment, EntryCopier copier) {
     Admission admission = environment.admission();
@@ -52,6 +53,7 @@ public final class ResultCache {
     policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
     compactor = new EntryCompactor(services, store);
+    prefetcher = new PanePrefetcher(store, scheduler, services.clock());
   }
 
   /** Starts a cache that has no peers. */
@@ -101,6 +103,7 @@ public final class ResultCache {
     scheduleSweep();
     store.removeExpiredStates();
     refresher.refreshEntries(environment.newestImage().get());
+    prefetcher.prefetchPane(environment.newestImage().get());
     compactor.compactEntries();
   }
 }

@@ -9,6 +9,7 @@ import io.yardmaster.resultcache.run.KeyComparison;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,24 @@ record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long sta
       parts.add(selectExactTimes(lastPane, paneWidth));
     }
     return List.copyOf(parts);
+  }
+
+  /** Returns a view's {@code conjuncts} for the next pane, or null unless they select one pane. */
+  static @Nullable List<Expr> shiftToNextPane(List<Expr> conjuncts, Duration paneDuration) {
+    TimeWindow pane = find(conjuncts);
+    if (pane == null || !pane.hasStart() || !pane.hasEnd()) {
+      return null;
+    }
+    long paneWidth = paneDuration.toSeconds() * pane.unitsPerSecond;
+    List<Expr> bounds = createBounds(pane.time, pane.start, pane.end);
+    int index = Collections.indexOfSubList(conjuncts, bounds);
+    if (index < 0 || pane.start % paneWidth != 0 || pane.end - pane.start != paneWidth) {
+      return null;
+    }
+    List<Expr> shifted = new ArrayList<>(conjuncts);
+    shifted.subList(index, index + bounds.size()).clear();
+    shifted.addAll(index, createBounds(pane.time, pane.end, pane.end + paneWidth));
+    return shifted;
   }
 
   private static @Nullable TimeWindow tryParseBound(Expr conjunct) {

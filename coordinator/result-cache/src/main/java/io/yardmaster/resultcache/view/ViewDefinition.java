@@ -26,6 +26,10 @@ public final class ViewDefinition {
 
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
+
+  /** The truncation that queries ask for, before its reserve has grown. */
+  private final @Nullable Truncation initialTruncation;
+
   private final RowLayout layout;
   private final List<PlanNode> queryPlan;
   private final HashCode fingerprint;
@@ -33,6 +37,7 @@ public final class ViewDefinition {
   ViewDefinition(ViewQuery query, @Nullable Truncation truncation) {
     this.query = query.pruneColumns();
     this.truncation = truncation;
+    this.initialTruncation = truncation;
     layout = RowLayout.create(this.query.keys(), this.query.measures());
     queryPlan = this.query.createPlan();
     Hasher hasher =
@@ -54,6 +59,7 @@ public final class ViewDefinition {
   private ViewDefinition(ViewDefinition original, Truncation truncation) {
     this.query = original.query;
     this.truncation = truncation;
+    this.initialTruncation = original.initialTruncation;
     this.layout = original.layout;
     this.queryPlan = original.queryPlan;
     this.fingerprint = original.fingerprint;
@@ -91,6 +97,22 @@ public final class ViewDefinition {
   /** Returns the columns of the batches that {@link ViewState#advance} takes. */
   public List<Column> getInputColumns() {
     return query.source().columns();
+  }
+
+  /** Returns the view that a sliding window reads after this one, if this is one of its panes. */
+  public Optional<ViewDefinition> findNextPane() {
+    return Optional.ofNullable(
+            TimeWindow.shiftToNextPane(query.conjuncts(), ViewPlanner.PANE_DURATION))
+        .map(
+            conjuncts ->
+                new ViewDefinition(
+                    new ViewQuery(
+                        query.source(),
+                        conjuncts,
+                        query.keys(),
+                        query.leadingKeyCount(),
+                        query.measures()),
+                    initialTruncation));
   }
 
   public ViewBuilder createBuilder() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * it observes.
  */
 public final class ViewPlanner {
-  private static final Duration PANE_DURATION = Duration.ofMinutes(15);
+  static final Duration PANE_DURATION = Duration.ofMinutes(15);
 
   /** For tables with too many distinct times in {@link #PANE_DURATION}. */
   private static final Duration SHORT_PANE_DURATION = Duration.ofMinutes(1);
