@@ -4,6 +4,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.query.dispatch.NodeResponsiveness.Rank;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,16 +22,25 @@ import java.util.stream.Collectors;
  * if the others are as full, so that large scans run in parallel.
  *
  * <p>This is a one-pass approximation of greedy set cover, linear in the number of replicas.
+ *
+ * <p>All coordinators prefer the same replica of a tablet, so that the nodes' page caches hold its
+ * rows once, and not once for each replica. Only the reads of tiny tablets are spread at random.
  */
 final class ReplicaSelector {
   /** About 5 ms of scanning, which is 20 times the cost of a call. */
   private static final long TARGET_ROWS_PER_NODE = 100_000;
+
+  private static final long MIN_ROW_COUNT_FOR_AFFINITY = 500;
+
+  /** Scanning this many rows costs as much as a call. */
+  private static final long MIN_ROW_COUNT_FOR_OWN_CALL = 5_000;
 
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.<Candidate, Rank>comparing(candidate -> candidate.rank)
           .thenComparingLong(candidate -> candidate.assignedRowCount / TARGET_ROWS_PER_NODE)
           .thenComparing(candidate -> candidate.assignedTablets.isEmpty())
           .thenComparingInt(candidate -> -candidate.unassignedTabletCount)
+          .thenComparingInt(candidate -> candidate.affinityIndex)
           .thenComparingInt(candidate -> candidate.tieBreaker);
 
   private static final class Candidate {
@@ -39,6 +49,9 @@ final class ReplicaSelector {
     final List<TabletScan> assignedTablets = new ArrayList<>();
     long assignedRowCount;
     int unassignedTabletCount;
+
+    /** For the tablet that is being assigned; 0 is its preferred replica. */
+    int affinityIndex;
 
     Candidate(Rank rank, int tieBreaker) {
       this.rank = rank;
@@ -60,23 +73,40 @@ final class ReplicaSelector {
     Long2ObjectMap<Candidate> candidates = listCandidates(tablets);
     for (TabletScan tablet : tablets) {
       TabletLayout layout = tablet.getLayout();
+      long rowCount = tablet.partitionScan().estimateRowsPerTablet();
       Candidate best = null;
+      Candidate preferred = null;
       for (int slot = layout.getFirstSlot(tablet.bucket());
           slot < layout.getEndSlot(tablet.bucket());
           slot++) {
         Candidate candidate = candidates.get(layout.getNodeId(slot));
         candidate.unassignedTabletCount--;
-        if (context.failures().findReason(layout, slot) == null
-            && !excludedNodeIds.contains(layout.getNodeId(slot))
-            && (best == null || PREFERENCE.compare(candidate, best) < 0)) {
+        if (context.failures().findReason(layout, slot) != null
+            || excludedNodeIds.contains(layout.getNodeId(slot))) {
+          continue;
+        }
+        candidate.affinityIndex =
+            rowCount < MIN_ROW_COUNT_FOR_AFFINITY
+                ? 0
+                : computeAffinityIndex(tablet, slot, rowCount);
+        if (best == null || PREFERENCE.compare(candidate, best) < 0) {
           best = candidate;
+        }
+        if (rowCount >= MIN_ROW_COUNT_FOR_OWN_CALL && candidate.affinityIndex == 0) {
+          preferred = candidate;
         }
       }
       if (best == null) {
         throw context.failures().createRefusal(tablet, context.image());
       }
+      if (preferred != null
+          && preferred.rank == best.rank
+          && preferred.assignedRowCount - best.assignedRowCount
+              < Math.max(rowCount, TARGET_ROWS_PER_NODE)) {
+        best = preferred;
+      }
       best.assignedTablets.add(tablet);
-      best.assignedRowCount += tablet.partitionScan().estimateRowsPerTablet();
+      best.assignedRowCount += rowCount;
     }
     List<NodeScan> scans = new ArrayList<>();
     for (Long2ObjectMap.Entry<Candidate> entry : candidates.long2ObjectEntrySet()) {
@@ -101,6 +131,22 @@ final class ReplicaSelector {
     List<Long> nodeIds = new ArrayList<>(nodeIdsByRank.firstEntry().getValue());
     Collections.shuffle(nodeIds, random);
     return nodeIds.subList(0, Math.min(maxCount, nodeIds.size()));
+  }
+
+  /**
+   * Orders a tablet's replicas by node id, and rotates that order whenever consecutive buckets have
+   * about {@link #TARGET_ROWS_PER_NODE}. A power of two of them changes rarely as the tablets grow.
+   */
+  private static int computeAffinityIndex(TabletScan tablet, int slot, long rowCount) {
+    TabletLayout layout = tablet.getLayout();
+    int firstSlot = layout.getFirstSlot(tablet.bucket());
+    int endSlot = layout.getEndSlot(tablet.bucket());
+    long position =
+        tablet.bucket() / Math.max(1, Long.highestOneBit(TARGET_ROWS_PER_NODE / rowCount));
+    for (int otherSlot = firstSlot; otherSlot < endSlot; otherSlot++) {
+      position += layout.getNodeId(otherSlot) < layout.getNodeId(slot) ? 1 : 0;
+    }
+    return Math.floorMod(position + HashCommon.mix(tablet.getPartitionId()), endSlot - firstSlot);
   }
 
   private Long2ObjectMap<Candidate> listCandidates(List<TabletScan> tablets) {

@@ -37,7 +37,8 @@ public record PartitionTablets(Partition partition, IntList buckets) {
     if (estimateRowCount() <= ROWS_PER_STEP) {
       return List.of(this);
     }
-    int partSize = (int) Math.max(1, ROWS_PER_STEP / estimateRowsPerTablet());
+    // Aligned powers of two are the buckets that prefer the same node.
+    int partSize = (int) Math.max(1, Long.highestOneBit(ROWS_PER_STEP / estimateRowsPerTablet()));
     return Lists.partition(buckets, partSize).stream()
         .sorted(Comparator.comparingInt(part -> HashCommon.mix(part.getFirst())))
         .map(part -> new PartitionTablets(partition, new IntArrayList(part)))
