@@ -55,6 +55,18 @@ class VersionRateLimiterTest {
   }
 
   @Test
+  void reportsNodeThatLeavesFullReplicaUnmergedForSeconds() {
+    recordSample(100, 0, 30);
+    recordSample(101, 0, 31);
+    assertThat(limiter.takeBackloggedNodeIds()).isEmpty();
+    clock.advanceTime(Duration.ofSeconds(4));
+
+    recordSample(102, 0, 32);
+
+    assertThat(limiter.takeBackloggedNodeIds()).containsExactly(1L);
+  }
+
+  @Test
   void forgetsRowsetLimitOnceNodeExceedsIt() {
     limiter.recordSample(1, new ReplicaSample(1, 1, 20, 0, 20, /* isAtRowsetLimit= */ true));
     assertThat(getNextDelayMillis()).isEqualTo(4_000);

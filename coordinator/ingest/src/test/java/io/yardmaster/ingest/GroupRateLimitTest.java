@@ -75,6 +75,22 @@ class GroupRateLimitTest {
     assertThat(replicaDelayNanos).isPositive();
   }
 
+  @Test
+  void sharesMoreTransactionsWhileManyTablesWaitForSlowNodes() {
+    startCluster(30, 1_000, 10_000);
+    cluster.nodes.forEach(node -> node.replyDelayMillis = 200);
+    for (int index = 0; index < 120; index++) {
+      Table table = cluster.master.createTable(1, 1, cluster.random);
+      repeatRandomly(10, () -> submitLoad(table, 0));
+    }
+
+    cluster.loop.advanceMillis(30_000);
+
+    // Without a delay, a transaction would have the two loads that arrive during the previous one.
+    assertThat((double) latencies.size() / cluster.master.acceptedCommits.size()).isGreaterThan(3);
+    assertThat(failureCount).isZero();
+  }
+
   @Tag("long")
   @ParameterizedTest
   @CsvSource({"67, 16, 64, 20", "333, 16, 64, 1000", "1000, 16, 64, 1000", "67, 2, 12, 3000"})

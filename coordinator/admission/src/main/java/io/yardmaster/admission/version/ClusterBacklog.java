@@ -7,12 +7,13 @@ package io.yardmaster.admission.version;
  */
 public final class ClusterBacklog {
   private static final DelayCurve CURVE =
-      new DelayCurve(/* burstBacklog= */ 7, /* maxBacklog= */ 19);
+      new DelayCurve(/* burstBacklog= */ 7, /* maxBacklog= */ 16);
 
   /** The remaining capacity merges the rowsets that a burst has left. */
-  private static final double TARGET_UTILIZATION = 0.93;
+  private static final double TARGET_UTILIZATION = 0.9;
 
   private double backlogSeconds;
+  private boolean isCapacityKnown;
 
   /**
    * Adds the rowsets that were published during {@code elapsedSeconds}.
@@ -20,6 +21,11 @@ public final class ClusterBacklog {
    * @param capacity the rowsets a second that all nodes can merge; infinite if unknown
    */
   public void addRowsets(long rowsetCount, double elapsedSeconds, double capacity) {
+    if (!isCapacityKnown) {
+      // To be measured, nodes must be saturated for longer than a burst lasts.
+      backlogSeconds = CURVE.burstBacklog();
+    }
+    isCapacityKnown = Double.isFinite(capacity);
     backlogSeconds =
         Math.clamp(
             backlogSeconds + rowsetCount / capacity - TARGET_UTILIZATION * elapsedSeconds,
@@ -29,6 +35,7 @@ public final class ClusterBacklog {
 
   /** Continues from the delay of an earlier master. */
   public void restoreDelay(double delaySeconds) {
+    isCapacityKnown = true;
     backlogSeconds = delaySeconds > 0 ? CURVE.computeBacklog(delaySeconds) : 0;
   }
 

@@ -17,7 +17,7 @@ final class CapacityMeter {
   /** Uneven rowset sizes can delay a merge too, so the node's counters must confirm a backlog. */
   private static final int MIN_UNMERGED_COUNT = 64;
 
-  /** A smaller share of saturated nodes may be the slow ones, and says nothing about the rest. */
+  /** This share of saturated nodes is typical even if other nodes merge faster. */
   private static final double REPRESENTATIVE_SHARE = 0.25;
 
   /** A node below this share of the typical capacity is slow, beyond the error of a measurement. */
@@ -30,9 +30,18 @@ final class CapacityMeter {
    * @param unmergedCount by how many rowsets the node has fallen behind while it was polled
    */
   private record NodeSample(
-      GetCountersReply counters, double mergeRate, long previousUnmergedCount, long unmergedCount) {
+      GetCountersReply counters,
+      double previousMergeRate,
+      double mergeRate,
+      long previousUnmergedCount,
+      long unmergedCount) {
     NodeSample(GetCountersReply counters) {
-      this(counters, 0, 0, 0);
+      this(counters, 0, 0, 0, 0);
+    }
+
+    /** Merges that end together can raise the rate of a single round by half. */
+    double getSustainedMergeRate() {
+      return (previousMergeRate + mergeRate) / 2;
     }
 
     boolean wasBehindThroughout() {
@@ -48,6 +57,7 @@ final class CapacityMeter {
           ? new NodeSample(newCounters)
           : new NodeSample(
               newCounters,
+              mergeRate,
               mergedCount / elapsedSeconds,
               unmergedCount,
               Math.max(0, unmergedCount + publishedCount - mergedCount));
@@ -56,6 +66,11 @@ final class CapacityMeter {
 
   private final Map<Long, NodeSample> samplesByNodeId = new TreeMap<>();
   private double typicalCapacity = Double.POSITIVE_INFINITY;
+  private double peakMergeRate;
+
+  /** Whether so few nodes gave {@link #typicalCapacity} that they may have been the slow ones. */
+  private boolean isProvisional;
+
   private NodeCapacities capacities = NodeCapacities.UNKNOWN;
 
   /** Continues from the measurement of an earlier master. */
@@ -77,6 +92,7 @@ final class CapacityMeter {
                 nodeId,
                 new NodeSample(counters),
                 (previous, _) -> previous.advanceTo(counters, elapsedSeconds)));
+    recordMergeRates();
     Map<Long, Double> saturatedRates =
         Maps.transformValues(
             Maps.filterEntries(
@@ -105,7 +121,7 @@ final class CapacityMeter {
   }
 
   /**
-   * Returns the capacity for delaying all loads. It is infinite until many nodes were saturated.
+   * Returns the capacity for delaying all loads. It is infinite until typical nodes were saturated.
    */
   double getTypicalCapacity() {
     return typicalCapacity;
@@ -115,10 +131,26 @@ final class CapacityMeter {
     return capacities.capacitiesBySlowNodeId().getOrDefault(nodeId, typicalCapacity);
   }
 
+  /** What a node has merged is a lower bound of its capacity, saturated or not. */
+  private void recordMergeRates() {
+    for (NodeSample sample : samplesByNodeId.values()) {
+      peakMergeRate = Math.max(peakMergeRate, sample.getSustainedMergeRate());
+    }
+    if (isProvisional && typicalCapacity < SLOW_CAPACITY_SHARE * peakMergeRate) {
+      typicalCapacity = Double.POSITIVE_INFINITY;
+    }
+  }
+
   private void updateTypicalCapacity(double medianRate, int saturatedCount) {
     double saturatedShare = (double) saturatedCount / samplesByNodeId.size();
-    if (saturatedCount > 1 && saturatedShare >= REPRESENTATIVE_SHARE) {
+    // The first nodes to saturate are the busiest ones, unless another has merged faster.
+    boolean isRepresentative =
+        saturatedShare >= REPRESENTATIVE_SHARE
+            || (Double.isInfinite(typicalCapacity)
+                && medianRate >= SLOW_CAPACITY_SHARE * peakMergeRate);
+    if (saturatedCount > 1 && isRepresentative) {
       typicalCapacity = medianRate;
+      isProvisional = saturatedShare < REPRESENTATIVE_SHARE;
     } else if (medianRate >= SLOW_CAPACITY_SHARE * typicalCapacity) {
       typicalCapacity += saturatedShare * (medianRate - typicalCapacity);
     } else {

@@ -23,6 +23,9 @@ class CompactionStateTest {
   private CompactionState state = new CompactionState();
   private int elapsedSeconds;
 
+  /** The other nodes get half as many rowsets. */
+  private int busyNodeCount = NODE_COUNT;
+
   @Test
   void holdsPublishRateBelowCapacityOfSaturatedNodes() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
@@ -69,6 +72,35 @@ class CompactionStateTest {
   }
 
   @Test
+  void takesFewSaturatedNodesAsTypicalIfNoNodeMergesFaster() {
+    busyNodeCount = 3;
+
+    runSeconds(16, 100, _ -> 64, this::hasBacklog);
+
+    assertThat(state.getCapacities().getCapacity(20)).isEqualTo(64);
+    assertThat(getStatus().getIntervalSeconds()).isZero();
+  }
+
+  @Test
+  void delaysSlightOverloadAsSoonAsCapacityIsMeasured() {
+    runSeconds(24, 72, _ -> 64, nodeId -> nodeId < 3);
+
+    assertThat(getStatus().getIntervalSeconds()).isPositive();
+  }
+
+  @Test
+  void correctsCapacityThatSlowNodesGaveWhileOthersWereIdle() {
+    LongUnaryOperator getCapacity = nodeId -> nodeId < 2 ? 10 : 64;
+    busyNodeCount = 2;
+    runSeconds(40, 20, getCapacity, this::hasBacklog);
+    busyNodeCount = 10;
+
+    runSeconds(60, 40, getCapacity, this::hasBacklog);
+
+    assertThat(getStatus().getIntervalSeconds()).isZero();
+  }
+
+  @Test
   void continuesFromStatusOfEarlierMaster() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
     ThrottleStatus earlierStatus = getStatus();
@@ -109,8 +141,9 @@ class CompactionStateTest {
     for (int second = 0; second < secondCount; second++) {
       Map<Long, GetCountersReply> countersByNodeId = new HashMap<>();
       long publishRate = getPublishRate(unthrottledRate);
+      long previousCount = LongStream.of(publishedCounts).sum();
       for (int node = 0; node < NODE_COUNT; node++) {
-        publishedCounts[node] += publishRate;
+        publishedCounts[node] += node < busyNodeCount ? publishRate : publishRate / 2;
         mergedCounts[node] =
             Math.min(publishedCounts[node], mergedCounts[node] + getCapacity.applyAsLong(node));
         GetCountersReply counters =
@@ -124,7 +157,7 @@ class CompactionStateTest {
           ThrottleRequest.newBuilder()
               .addAllBackloggedNodeIds(NODE_IDS.stream().filter(isBacklogged::test).toList())
               .build());
-      state.recordPublishes(publishRate * NODE_COUNT, 1, NODE_IDS);
+      state.recordPublishes(LongStream.of(publishedCounts).sum() - previousCount, 1, NODE_IDS);
       if (++elapsedSeconds % 4 == 0) {
         state.recordCounters(countersByNodeId, 4);
       }
