@@ -18,6 +18,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.QueryOptions;
@@ -309,6 +310,30 @@ class ResultCacheTest {
     warehouse.loadRandomRows(events, 50, random);
 
     assertThat(runAndCountScannedTablets(plan)).isZero();
+  }
+
+  @Test
+  void answersADistinctCountIfOnlyTheSumOfOnePartitionOverflows() {
+    makePartitionsLarge();
+    Expr day = Plans.createColumn(DAY);
+    Expr sign =
+        Plans.createCall("subtract", Plans.createConstant(7L), Plans.createCall("add", day, day));
+    LogicalPlan rows =
+        new LogicalPlan.Project(
+            scanTable(events, compareColumn(DAY, "greater", 2), compareColumn(DAY, "less", 5)),
+            List.of(
+                Plans.createColumn(HUB),
+                Plans.createCall("multiply", sign, Plans.createConstant(Long.MAX_VALUE / 10))));
+    LogicalPlan plan =
+        new LogicalPlan.Aggregate(
+            rows,
+            List.of(),
+            List.of(
+                Plans.createAggregateCall(AggregateCall.Kind.COUNT, true, 0),
+                Plans.createAggregateCall(AggregateCall.Kind.SUM, false, 1)),
+            1);
+
+    assertThat(runRepeatedly(plan, 3)).last().isEqualTo(0);
   }
 
   @Test

@@ -30,6 +30,7 @@ import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.resultcache.view.Answer;
+import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.Compaction;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewBuilder;
@@ -70,6 +71,8 @@ final class ViewFixture {
   private int scanCount;
 
   private record AnsweredLookup(ViewLookup lookup, List<ViewState> states, Batch rows) {}
+
+  private int fragmentCount;
 
   /** {@code tablets} returns the current rows of {@code shipments}. */
   ViewFixture(Supplier<List<Iterable<Batch>>> tablets) {
@@ -123,21 +126,25 @@ final class ViewFixture {
     states.replaceAll((_, state) -> rewrite.apply(state));
   }
 
-  /** Runs one fragment for each tablet. */
+  /** Runs one fragment for each tablet, of which every fifth streams its rows. */
   ViewState buildState(ViewDefinition view) {
     ViewBuilder builder = view.createBuilder();
-    Plan plan =
-        Plan.newBuilder()
-            .addAllNodes(view.getBuildPlan())
-            .addScanReplicas(ScanReplicas.getDefaultInstance())
-            .build();
     for (Iterable<Batch> tablet : tablets.get()) {
+      BuildPlan build =
+          ++fragmentCount % 5 == 0
+              ? view.createStreamingPlan()
+              : new BuildPlan(view.getBuildPlan(), view.getBuildTypes());
+      Plan plan =
+          Plan.newBuilder()
+              .addAllNodes(build.nodes())
+              .addScanReplicas(ScanReplicas.getDefaultInstance())
+              .build();
       ExecutionContext context =
           new ExecutionContext(
               BuiltInFunctions.COMPILER, new TabletSource(tablet), memory, () -> {}, () -> 0);
       try (Operator fragment = PlanExecution.open(plan, context)) {
-        assertThat(fragment.getTypes()).isEqualTo(view.getBuildTypes());
-        builder.addBatch(readAllRows(fragment));
+        assertThat(fragment.getTypes()).isEqualTo(build.types());
+        builder.addBatch(build.conversion().apply(readAllRows(fragment)));
       }
     }
     return builder.finish();
