@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.yardmaster.engine.EngineException;
@@ -12,6 +13,7 @@ import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.resource.AttemptResources;
@@ -92,7 +94,7 @@ public final class CachedStage {
     List<Operator> parts = new ArrayList<>();
     try (reader) {
       if (views != null) {
-        readMaintainedViews(views);
+        readMaintainedViews(views, parts);
       }
       readRemainingPartitions(parts);
       if (!answers.isEmpty()) {
@@ -114,7 +116,7 @@ public final class CachedStage {
   }
 
   /** The query holds no permit for this stage yet, so waiting for a build blocks no other. */
-  private void readMaintainedViews(StageViews stageViews) {
+  private void readMaintainedViews(StageViews stageViews, List<Operator> parts) {
     List<PartitionRead> pending = partitions;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !pending.isEmpty(); attempt++) {
       List<PartitionRead> misses = findStates(pending, PartitionRead::listCandidateDefinitions);
@@ -128,7 +130,7 @@ public final class CachedStage {
       List<PartitionRead> found =
           pending.stream().filter(partition -> partition.read != null).toList();
       found.forEach(partition -> partition.awaitStates(resources.getControl()));
-      if (!stageViews.hasUpperOperators() && tryConsumeStates()) {
+      if (tryConsumeStates(stageViews, parts)) {
         answers.clear();
         return;
       }
@@ -202,15 +204,29 @@ public final class CachedStage {
     reader.startBuilds();
   }
 
-  private boolean tryConsumeStates() {
-    try {
-      return Iterables.all(partitions, partition -> partition.states != null)
-          && caller.tryConsumeStates(
-              Lists.transform(partitions, PartitionRead::getLookup),
-              Lists.transform(partitions, PartitionRead::getViewStates));
-    } catch (EngineException _) {
-      return false; // A sum may overflow only in the order in which the states add it up.
+  /**
+   * Lets the aggregate above the views, in this stage or its consumer, read the states directly.
+   */
+  private boolean tryConsumeStates(StageViews stageViews, List<Operator> parts) {
+    if (Iterables.any(partitions, partition -> partition.states == null)) {
+      return false;
     }
+    List<ViewLookup> lookups = Lists.transform(partitions, PartitionRead::getLookup);
+    List<List<ViewState>> states = Lists.transform(partitions, PartitionRead::getViewStates);
+    LogicalPlan.Aggregate merge = stageViews.getDistinctMerge();
+    if (merge == null) {
+      return !stageViews.hasUpperOperators() && caller.tryConsumeStates(lookups, states);
+    }
+    Batch rows = StateAggregator.tryMerge(merge, lookups, states);
+    if (rows != null) {
+      reserveRows(rows);
+      parts.add(
+          stageViews.finishMergedRows(
+              new ValuesOperator(merge.types(), Iterators.singletonIterator(rows)),
+              resources.getOperatorFactory(),
+              resources::createReservation));
+    }
+    return rows != null;
   }
 
   /** One answer for all partitions has each group once, which spares the operators above. */
@@ -253,12 +269,16 @@ public final class CachedStage {
   }
 
   private void addAnswer(Batch rows) {
+    reserveRows(rows);
+    answers.add(rows);
+  }
+
+  private void reserveRows(Batch rows) {
     long byteCount = rows.getRetainedBytes();
     caller.addCachedBytes(byteCount);
     answerBytes += byteCount;
     memory.resize(answerBytes);
     resources.checkCanContinue();
-    answers.add(rows);
   }
 
   private Operator finishAnswers(StageViews stageViews) {

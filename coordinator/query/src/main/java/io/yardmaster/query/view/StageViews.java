@@ -49,6 +49,10 @@ public final class StageViews {
   private List<DataType> answerTypes = List.of();
   private @Nullable String unsupportedReason;
   private @Nullable ViewPlanner planner;
+
+  /** The step between the answers and the upper operators, if the aggregate has DISTINCT calls. */
+  private LogicalPlan.@Nullable Aggregate distinctMerge;
+
   private PhysicalPlan.@Nullable TableScan scan;
   private @Nullable PartitionScan previousPartition;
   private List<ViewLookup> previousCandidates = List.of();
@@ -91,13 +95,28 @@ public final class StageViews {
   }
 
   public boolean hasUpperOperators() {
-    return !upperOperators.isEmpty();
+    return distinctMerge != null || !upperOperators.isEmpty();
+  }
+
+  public LogicalPlan.@Nullable Aggregate getDistinctMerge() {
+    return distinctMerge;
   }
 
   /** Turns the concatenated {@code answers} of one or more partitions into rows of the stage. */
   public Operator finishRows(
       Operator answers, LocalOperatorFactory factory, Supplier<MemoryReservation> reservations) {
-    Operator rows = answers;
+    return finishMergedRows(
+        distinctMerge == null
+            ? answers
+            : factory.createOperator(distinctMerge, List.of(answers), reservations.get()),
+        factory,
+        reservations);
+  }
+
+  /** Like {@link #finishRows}, for rows that have passed {@link #getDistinctMerge}. */
+  public Operator finishMergedRows(
+      Operator mergedRows, LocalOperatorFactory factory, Supplier<MemoryReservation> reservations) {
+    Operator rows = mergedRows;
     for (PhysicalPlan.Operation operation : upperOperators) {
       List<Operator> inputs =
           operation.operator() instanceof LogicalPlan.Join
@@ -158,7 +177,7 @@ public final class StageViews {
       ViewInput input, LogicalPlan.Aggregate aggregate, boolean isAppendOnly) {
     if (Iterables.any(aggregate.calls(), AggregateCall::distinct)) {
       SplitAggregate split = SplitAggregate.split(aggregate);
-      upperOperators.addFirst(new PhysicalPlan.Operation(split.merge(), List.of()));
+      distinctMerge = split.merge();
       return planAggregate(input, split.partial(), isAppendOnly);
     }
     List<Measure> calls = new ArrayList<>();
