@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark.workload;
 
+import io.yardmaster.testing.history.Row;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -61,10 +62,8 @@ final class Freight {
   }
 
   /** The inverse of {@link #formatTimestamp}. */
-  static int parseSecond(String timestamp) {
-    return Math.toIntExact(
-        ChronoUnit.SECONDS.between(
-            TODAY.atStartOfDay(), LocalDateTime.parse(timestamp.replace(' ', 'T'))));
+  static int getSecond(LocalDateTime timestamp) {
+    return Math.toIntExact(ChronoUnit.SECONDS.between(TODAY.atStartOfDay(), timestamp));
   }
 
   static String formatDate(int age) {

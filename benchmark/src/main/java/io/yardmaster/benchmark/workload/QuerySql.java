@@ -9,6 +9,7 @@ import io.yardmaster.testing.history.RankedGroup;
 import io.yardmaster.testing.history.Row;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -169,7 +170,7 @@ public final class QuerySql {
     if (!shape.isTopN()) {
       Collections.sort(ranking);
     }
-    return new Answer(digest, List.copyOf(ranking));
+    return new Answer(digest, ranking);
   }
 
   private static int readKey(Dimension grouping, ResultSet result) throws SQLException {
@@ -188,12 +189,16 @@ public final class QuerySql {
     return switch (shape) {
       case TOP_CUSTOMERS_OF_HUB -> OptionalLong.of(result.getLong(4));
       case DISTINCT_CUSTOMERS_BY_HUB -> OptionalLong.of(result.getLong(6));
-      case OLDEST_OF_STATUS_BY_HUB -> OptionalLong.of(Freight.parseSecond(result.getString(6)));
+      case OLDEST_OF_STATUS_BY_HUB -> OptionalLong.of(readSecond(result, 6));
       case LATEST_ROWS_OF_HUB ->
-          OptionalLong.of(
-              Row.computeRecency(Freight.parseSecond(result.getString(2)), result.getLong(5)));
+          OptionalLong.of(Row.computeRecency(readSecond(result, 2), result.getLong(5)));
       default -> OptionalLong.empty();
     };
+  }
+
+  /** For a string, Connector/J would parse the time and print it again with a format string. */
+  private static int readSecond(ResultSet result, int column) throws SQLException {
+    return Freight.getSecond(result.getObject(column, LocalDateTime.class));
   }
 
   private static String formatLiteral(Object value) {
