@@ -150,7 +150,8 @@ final class ActiveMaster {
     Runnable onSuccess = () -> reply.complete(AdminReply.getDefaultInstance());
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
-          transactions.holdCommits(request.getHoldCommitsTableId(), onSuccess);
+          transactions.holdCommits(
+              request.getHoldCommitsTableId(), request.getHolderAttemptId(), onSuccess);
       case LOAD_FENCE -> transactions.fenceLoads(request.getLoadFence(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case DISCARD_LOST_ROWS_TXN_ID ->

@@ -17,6 +17,9 @@ public enum Feature {
   /** Deletions conflict with the partial updates that need their keys to exist. */
   KEY_DELETION_CONFLICTS(2),
 
+  /** A hold of a table's commits can name the only load that may commit. */
+  EXCLUSIVE_COMMIT_HOLDS(2),
+
   /** Pre-commits with their rows in the journal, and the forwards and commits of those rows. */
   JOURNALED_PRECOMMITS(2),
 

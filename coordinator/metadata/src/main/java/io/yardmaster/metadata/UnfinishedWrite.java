@@ -7,6 +7,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
+import java.util.stream.Stream;
 
 /**
  * The rowsets of a pre-committed or committed transaction in one partition, before they are
@@ -25,6 +26,20 @@ public record UnfinishedWrite(TransactionStatus transaction, PartitionWrite writ
       }
     }
     return writes;
+  }
+
+  /** Like one key of {@link #indexByPartition}, but visits only the writes into the same table. */
+  public static Stream<UnfinishedWrite> streamInPartition(
+      MetadataImage image, Partition partition) {
+    return image.unfinishedTransactions().values().stream()
+        .filter(transaction -> !JournaledPrecommits.isJournaled(transaction))
+        .map(UnfinishedTransaction::getStatus)
+        .filter(status -> status.getTableId() == partition.tableId())
+        .flatMap(
+            status ->
+                status.getPartitionsList().stream()
+                    .filter(write -> write.getPartitionId() == partition.id())
+                    .map(write -> new UnfinishedWrite(status, write)));
   }
 
   public long txnId() {

@@ -201,7 +201,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             observation,
             targetVersion,
             context.divergence().listDivergedReplicas(partition.id(), tablet),
-            UnfinishedWrite.indexByPartition(term.getImage()).get(partition.id()).stream()
+            UnfinishedWrite.streamInPartition(term.getImage(), partition)
                 .filter(write -> write.includesBucket(key.bucket()))
                 .toList(),
             this);

@@ -69,6 +69,12 @@ public final class MasterSettings {
           1,
           "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may exceed it.");
 
+  public static final Setting<Integer> MAX_PRECOMMITTED_ROWSETS_PER_NODE =
+      Setting.ofInt(
+          "max_precommitted_rowsets_per_node",
+          300_000,
+          1,
+          "Average number of rowsets that staged two-phase loads keep on a node, beyond which pre-commits are refused. At most 5 million apply to the cluster, and four fifths to one table.");
   public static final Setting<Long> MAX_CATALOG_BYTES =
       Setting.ofBytes(
           "max_catalog_bytes",
@@ -110,6 +116,7 @@ public final class MasterSettings {
           DISK_HIGH_WATERMARK_PERCENT,
           RECYCLE_BIN_RETENTION,
           MAX_REPLICAS_PER_NODE,
+          MAX_PRECOMMITTED_ROWSETS_PER_NODE,
           MAX_CATALOG_BYTES,
           MAX_RECYCLE_BIN_PERCENT,
           ID_BLOCK_TIMEOUT,

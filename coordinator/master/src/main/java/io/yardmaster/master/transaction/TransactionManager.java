@@ -41,11 +41,27 @@ public final class TransactionManager {
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final LoadFences fences;
+  private final PrecommitLimit precommitLimit;
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
 
-  /** The commits of one table that wait for a read-modify-write commit. */
-  private record CommitHold(List<Runnable> heldCommits, EventLoop.Cancellable timer) {}
+  /**
+   * The commits and later holds of one table that wait for a read-modify-write commit.
+   *
+   * @param holderAttemptId the load that ends the hold, or 0 for any commit with read versions
+   */
+  private record CommitHold(
+      long holderAttemptId,
+      List<Runnable> heldCommits,
+      List<Runnable> laterHolds,
+      EventLoop.Cancellable timer) {
+    boolean admitsCommit(Commit commit) {
+      return holderAttemptId == 0
+          ? commit.getReadVersionsCount() > 0
+          : commit.getLabelsList().stream()
+              .anyMatch(label -> label.getAttemptId() == holderAttemptId);
+    }
+  }
 
   public TransactionManager(
       Term term,
@@ -59,6 +75,7 @@ public final class TransactionManager {
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
     fences = new LoadFences(term);
+    precommitLimit = new PrecommitLimit(term);
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
@@ -72,7 +89,7 @@ public final class TransactionManager {
 
   public void commit(Commit commit, Consumer<Outcome> callback) {
     CommitHold hold = holdsByTable.get(commit.getTableId());
-    if (hold != null && commit.getReadVersionsCount() == 0) {
+    if (hold != null && !hold.admitsCommit(commit)) {
       hold.heldCommits().add(() -> proposeCommit(commit, callback));
       return;
     }
@@ -157,13 +174,20 @@ public final class TransactionManager {
    * Holds the table's other commits back, so that a read-modify-write that keeps losing to them can
    * succeed (S4). Calls back once the table's earlier commits are visible.
    */
-  public void holdCommits(long tableId, Runnable callback) {
-    holdsByTable.computeIfAbsent(
-        tableId,
-        _ ->
-            new CommitHold(
-                new ArrayList<>(),
-                term.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
+  public void holdCommits(long tableId, long holderAttemptId, Runnable callback) {
+    CommitHold hold =
+        holdsByTable.computeIfAbsent(
+            tableId,
+            _ ->
+                new CommitHold(
+                    holderAttemptId,
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    term.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
+    if (hold.holderAttemptId() != holderAttemptId) {
+      hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, callback));
+      return;
+    }
     awaitProposedCommits(() -> awaitTableVisible(tableId, callback));
   }
 
@@ -203,6 +227,7 @@ public final class TransactionManager {
     if (hold != null) {
       hold.timer().cancel();
       hold.heldCommits().forEach(Runnable::run);
+      hold.laterHolds().forEach(Runnable::run);
     }
   }
 
@@ -210,6 +235,7 @@ public final class TransactionManager {
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
     describeDivergence(commit.getPartitionsList())
         .or(() -> fences.findRejectionReason(commit))
+        .or(() -> precommitLimit.tryReserveRowsets(commit))
         .map(reason -> Abort.newBuilder().setTxnId(commit.getTxnId()).setReason(reason))
         .ifPresentOrElse(
             abort -> abort(abort.addAllNodeIds(nodeIds).build(), callback),
@@ -280,6 +306,7 @@ public final class TransactionManager {
     UnfinishedTransaction transaction = term.getImage().unfinishedTransactions().get(txnId);
     if (transaction != null
         && transaction.getStatus().getState() == TransactionState.PRECOMMITTED) {
+      precommitLimit.countRowsets(transaction);
       // The timeout restarts with each master, so that no skewed clock can shorten it.
       Abort expiry = Abort.newBuilder().setTxnId(txnId).setReason("timeout by txn manager").build();
       precommitTimers.computeIfAbsent(
@@ -290,6 +317,7 @@ public final class TransactionManager {
                   () -> abort(expiry, _ -> {})));
       return;
     }
+    precommitLimit.releaseRowsets(txnId);
     EventLoop.Cancellable timer = precommitTimers.remove(txnId);
     if (timer != null) {
       timer.cancel();

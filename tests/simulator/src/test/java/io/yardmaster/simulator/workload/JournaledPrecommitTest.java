@@ -2,6 +2,8 @@ package io.yardmaster.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.common.Settings;
+import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
@@ -20,8 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Pre-committed loads whose rows are in the journal. */
 class JournaledPrecommitTest extends ScriptedFixture {
   @Override
-  String getMaxJournaledLoadBytes() {
-    return "64KiB";
+  Settings createSettings() {
+    return super.createSettings().with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "64KiB");
   }
 
   @Test

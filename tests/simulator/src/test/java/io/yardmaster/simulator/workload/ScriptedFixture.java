@@ -52,10 +52,7 @@ abstract class ScriptedFixture {
               List.of(),
               /* messageFaultProbability= */ 0,
               new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(10), 1_000),
-              Settings.DEFAULTS
-                  .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
-                  .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
-                  .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, getMaxJournaledLoadBytes())));
+              createSettings()));
   List<NodeHost> voters;
 
   @BeforeEach
@@ -70,9 +67,12 @@ abstract class ScriptedFixture {
     assertLoadBecomesVisible();
   }
 
-  /** Most scripts use two-phase loads to leave rowsets staged. */
-  String getMaxJournaledLoadBytes() {
-    return "0";
+  /** Most scripts use two-phase loads to leave rowsets staged, so none is journaled. */
+  Settings createSettings() {
+    return Settings.DEFAULTS
+        .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
+        .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
+        .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0");
   }
 
   void assertLoadBecomesVisible() {
