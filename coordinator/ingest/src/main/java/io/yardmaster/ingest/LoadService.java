@@ -11,6 +11,7 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.KeyLookup;
+import io.yardmaster.ingest.lookup.RowChangeSource;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
@@ -77,7 +78,11 @@ public final class LoadService {
     new BacklogExchange(context.limiter(), cluster.master(), loop).start();
     lookup =
         new KeyLookup(
-            context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
+            context,
+            scanner,
+            RowChangeSource.NONE,
+            admission.getMemory(MemoryShare.LOADS),
+            new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
     GroupCommitter groupCommitter = new GroupCommitter(context, lookup);
     LoadForwarder forwarder =

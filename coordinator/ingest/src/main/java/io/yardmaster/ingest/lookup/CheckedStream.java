@@ -1,16 +1,21 @@
 package io.yardmaster.ingest.lookup;
 
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.SumColumn;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.LoadLabel;
-import io.yardmaster.protocol.PartitionVersion;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,24 +35,28 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedStream {
   private final KeyLookup lookup;
   private final WriteSchema schema;
-  private final Map<Long, Double> sumBounds = new HashMap<>();
-  private final Map<Long, PartitionVersion> firstVersions = new TreeMap<>();
+  private final CommitOptions options;
+  private final ReadSet readSet;
   private final @Nullable Completion completion;
+
+  /** By partition id, the latest version at which {@link #readSet} is known to be valid. */
+  private final Map<Long, Long> readVersions = new TreeMap<>();
+
   private StreamingTransaction transaction;
   private boolean dependsOnReads;
 
   private record Completion(NewKeyRule rule, StreamingTransaction transaction) {}
 
+  /** {@code keys} is present if the load has a {@link NewKeyRule}. */
   public CheckedStream(
-      KeyLookup lookup,
-      WriteSchema schema,
-      CommitOptions options,
-      Optional<NewKeyRule> newKeyRule) {
+      KeyLookup lookup, WriteSchema schema, CommitOptions options, Optional<KeyReadSet> keys) {
     this.lookup = lookup;
     this.schema = schema;
+    this.options = options;
+    readSet = keys.isPresent() ? keys.get() : new SumReadSet();
     transaction = new StreamingTransaction(lookup.context(), schema, options);
     completion =
-        newKeyRule
+        keys.map(KeyReadSet::getRule)
             .filter(rule -> rule.findRejectionReason().isEmpty())
             .map(
                 rule ->
@@ -72,11 +81,14 @@ public final class CheckedStream {
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
     PartitionedRows merged = mergeRows(lastRows, deadline);
     if (dependsOnReads) {
-      transaction.setReadVersions(List.copyOf(firstVersions.values()));
-    } else if (completion != null) {
+      return commitOnReadVersions(merged, label, deadline);
+    }
+    if (completion != null) {
       completion.transaction().abort();
     }
-    return transaction.commit(dependsOnReads ? merged : lastRows, label, deadline);
+    return hasUnrelatedDeletion(deadline)
+        ? commitOnReadVersions(lastRows, label, deadline)
+        : transaction.commit(lastRows, label, deadline);
   }
 
   public void abort() {
@@ -86,45 +98,116 @@ public final class CheckedStream {
     }
   }
 
+  /** Replay refuses a commit without read versions after any deletion, whichever keys it had. */
+  private boolean hasUnrelatedDeletion(LongSupplier deadline) {
+    if (options.keysReadIndex() == 0) {
+      return false;
+    }
+    MetadataImage image =
+        lookup.awaitCommittedVersions(readVersions.keySet(), deadline.getAsLong());
+    return readVersions.keySet().stream()
+            .map(id -> PartitionGuard.getLivePartition(image, id).writes())
+            .anyMatch(writes -> writes.lastDeletionIndex() > options.keysReadIndex())
+        && advanceReadVersions(image);
+  }
+
+  private CompletableFuture<LoadResult> commitOnReadVersions(
+      PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
+    // The table's other loads wait during the hold, so it includes no rows.
+    transaction.writeRows(lastRows, deadline);
+    Futures.await(transaction.getPreviousWrite());
+    if (lookup.context().getImage().supports(Feature.EXCLUSIVE_COMMIT_HOLDS)) {
+      Futures.await(
+          lookup
+              .context()
+              .cluster()
+              .master()
+              .executeAdminRequest(
+                  AdminRequest.newBuilder()
+                      .setHoldCommitsTableId(schema.tableId())
+                      .setHolderAttemptId(label.getAttemptId())
+                      .build()));
+    }
+    // Replay refuses a version that stays outdated, which also ends the hold.
+    advanceReadVersions(lookup.awaitCommittedVersions(readVersions.keySet(), deadline.getAsLong()));
+    transaction.setReadVersions(
+        List.copyOf(Maps.transformEntries(readVersions, KeyLookup::createVersion).values()));
+    return transaction.commit(new RowBuffer(schema).takeRows(), label, deadline);
+  }
+
+  /** Returns whether every partition has advanced to its visible version in {@code image}. */
+  @CanIgnoreReturnValue
+  private boolean advanceReadVersions(MetadataImage image) {
+    boolean areAllValid = true;
+    for (Map.Entry<Long, Long> entry : readVersions.entrySet()) {
+      Partition partition = PartitionGuard.getLivePartition(image, entry.getKey());
+      if (readSet.validateAt(partition)) {
+        entry.setValue(partition.visibleVersion());
+      } else {
+        areAllValid = false;
+      }
+    }
+    return areAllValid;
+  }
+
   private PartitionedRows mergeRows(PartitionedRows rows, LongSupplier deadline) {
     MetadataImage image = lookup.context().getImage();
     for (long partitionId : rows.batches().keySet()) {
-      firstVersions.computeIfAbsent(
-          partitionId,
-          id ->
-              KeyLookup.createVersion(
-                  id, PartitionGuard.getLivePartition(image, id).committedVersion()));
+      readVersions.computeIfAbsent(
+          partitionId, id -> PartitionGuard.getLivePartition(image, id).committedVersion());
     }
-    return completion == null
-        ? checkSums(rows, image, deadline)
-        : mergeChunk(completion.rule(), rows, deadline.getAsLong());
+    switch (readSet) {
+      case SumReadSet sums -> checkSums(sums, rows, image, deadline);
+      case KeyReadSet keys -> {
+        advanceReadVersions(image); // Changes are not kept until the end of a long load.
+        keys.finishChunk();
+      }
+    }
+    return completion == null ? rows : completeRows(completion, rows, deadline.getAsLong());
   }
 
-  private PartitionedRows checkSums(
-      PartitionedRows rows, MetadataImage image, LongSupplier deadline) {
-    double unreadBound = sumBounds.values().stream().reduce(0.0, Math::max);
-    SumColumn.computeBounds(schema, rows)
-        .forEach((id, bound) -> sumBounds.merge(id, bound, Double::sum));
-    if (!lookup.mayOverflowSum(sumBounds)) {
-      return rows;
+  private void checkSums(
+      SumReadSet sums, PartitionedRows rows, MetadataImage image, LongSupplier deadline) {
+    double unreadBound = sums.getLoadBounds().values().stream().reduce(0.0, Math::max);
+    Map<Long, Double> bounds = SumColumn.computeBounds(schema, rows);
+    sums.addChunk(bounds, image);
+    if (!lookup.mayOverflowSum(sums.getLoadBounds())) {
+      bounds
+          .keySet()
+          .forEach(
+              id ->
+                  sums.addStoredBound(
+                      PartitionGuard.getLivePartition(image, id).writes().sumBound()));
+      return;
     }
     dependsOnReads = true;
-    MergeRule rule =
+    SumRangeRule rule =
         new SumRangeRule(image.catalog().getTable(schema.tableId()), schema, unreadBound);
-    return mergeChunk(rule, rows, deadline.getAsLong());
+    try (StoredRows stored = new StoredRows(rule.table(), lookup.memory())) {
+      readChunk(stored, rule, rows, deadline.getAsLong());
+      sums.addStoredBound(rule.computeMaxBound(stored));
+      var _ = stored.mergeLoad(rule, rows);
+    }
   }
 
-  private PartitionedRows mergeChunk(MergeRule rule, PartitionedRows rows, long deadlineNanos) {
-    MetadataImage image = lookup.awaitCommittedVersions(rows.batches().keySet(), deadlineNanos);
+  private PartitionedRows completeRows(
+      Completion target, PartitionedRows rows, long deadlineNanos) {
+    NewKeyRule rule = target.rule();
     try (StoredRows stored = new StoredRows(rule.table(), lookup.memory())) {
-      lookup.readRows(stored, rule, rows.batches().values(), image, deadlineNanos);
-      if (completion != null && !dependsOnReads && createsKey(completion.rule(), rows, stored)) {
+      readChunk(stored, rule, rows, deadlineNanos);
+      if (!dependsOnReads && createsKey(rule, rows, stored)) {
         dependsOnReads = true;
         transaction.abort();
-        transaction = completion.transaction();
+        transaction = target.transaction();
       }
       return stored.mergeLoad(rule, rows);
     }
+  }
+
+  private void readChunk(
+      StoredRows stored, MergeRule rule, PartitionedRows rows, long deadlineNanos) {
+    MetadataImage image = lookup.awaitCommittedVersions(rows.batches().keySet(), deadlineNanos);
+    lookup.readRows(stored, rule, rows.batches().values(), image, deadlineNanos);
   }
 
   private static boolean createsKey(NewKeyRule rule, PartitionedRows rows, StoredRows stored) {

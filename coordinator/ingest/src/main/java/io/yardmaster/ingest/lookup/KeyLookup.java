@@ -36,7 +36,11 @@ import java.util.stream.Stream;
 
 /** Reads the stored rows of a load's keys. Thread-safe; all methods that read rows block. */
 public record KeyLookup(
-    TransactionContext context, TableScanner scanner, Budget memory, SumBoundScanner sumScanner) {
+    TransactionContext context,
+    TableScanner scanner,
+    RowChangeSource changes,
+    Budget memory,
+    SumBoundScanner sumScanner) {
   private static final int KEYS_PER_SCAN = 2048;
 
   /**

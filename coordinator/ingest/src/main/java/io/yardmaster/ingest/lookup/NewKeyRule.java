@@ -140,6 +140,13 @@ public final class NewKeyRule implements MergeRule {
     return output.build();
   }
 
+  /** Returns the columns whose stored values determine the rows of a streamed load. */
+  List<Column> getKeyAndTimeColumns() {
+    return Stream.concat(
+            table.getKeyColumns().stream(), timeColumns.stream().map(ColumnDefinition::getColumn))
+        .toList();
+  }
+
   /** Returns why the load cannot create a key, if it cannot. */
   Optional<String> findRejectionReason() {
     return rejectionReason;

@@ -7,6 +7,7 @@ import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.metadata.Table;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,11 @@ final class StoredRows implements AutoCloseable {
   /** Returns null if the key has no row. */
   @Nullable List<@Nullable Object> findValues(List<@Nullable Object> key) {
     return pendingChanges.containsKey(key) ? pendingChanges.get(key) : valuesByKey.get(key);
+  }
+
+  /** Returns the values of each tracked key, which are null if it has no row. */
+  Collection<@Nullable List<@Nullable Object>> listValues() {
+    return valuesByKey.values();
   }
 
   /** Null {@code values} delete the key. */

@@ -56,6 +56,22 @@ record SumRangeRule(Table table, WriteSchema schema, double unreadBound) impleme
     return rows;
   }
 
+  /** Returns the largest magnitude in {@code stored}, as a fraction of its type's limit. */
+  double computeMaxBound(StoredRows stored) {
+    double[] limits =
+        SumColumn.listColumns(schema).stream()
+            .mapToDouble(column -> column.getMaxValue().doubleValue())
+            .toArray();
+    double maxBound = 0;
+    for (List<@Nullable Object> sums : stored.listValues()) {
+      for (int index = 0; sums != null && index < limits.length; index++) {
+        maxBound =
+            Math.max(maxBound, Math.abs(toDecimal(sums.get(index)).doubleValue()) / limits[index]);
+      }
+    }
+    return maxBound;
+  }
+
   private Range<BigDecimal> getSafeRange(SumColumn column) {
     BigDecimal fraction = BigDecimal.ONE.subtract(BigDecimal.valueOf(Math.min(1, unreadBound)));
     return Range.closed(

@@ -38,7 +38,8 @@ public record CommitOptions(
         : 0;
   }
 
+  /** Read versions exclude every concurrent write, and so replace {@code keysReadIndex}. */
   CommitOptions withReadVersions(List<PartitionVersion> versions) {
-    return new CommitOptions(twoPhase, minPrecommitTimeout, versions, keysReadIndex);
+    return new CommitOptions(twoPhase, minPrecommitTimeout, versions);
   }
 }
