@@ -24,6 +24,18 @@ public final class Admission {
 
   private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * A running scan has one waiting fragment, which starts without a permit at the timeout. The
+   * guarantee keeps a user's short scans from waiting for another user's long ones.
+   */
+  private static final AdmissionQueue.Limits PACED_FRAGMENT_LIMITS =
+      new AdmissionQueue.Limits(
+          Integer.MAX_VALUE,
+          "",
+          /* maxDelay= */ Duration.ofDays(1),
+          /* timeout= */ Duration.ofMinutes(1),
+          /* guaranteedAmount= */ 1);
+
   /** A connection holds up to 32 KiB of headers on the heap, and 128 KiB of its body outside it. */
   private static final long HEAP_BYTES_PER_HTTP_CONNECTION = 256 << 10;
 
@@ -32,6 +44,8 @@ public final class Admission {
   private final MeterRegistry registry;
   private final Map<MemoryShare, Budget> memory;
   private final SpillSpace spillSpace;
+  private final CpuRateLimiter cpuRateLimiter;
+  private final ScanPacer scanPacer;
   private final Map<ResourceGroup, AdmissionQueue> queues = new EnumMap<>(ResourceGroup.class);
 
   /** Divides the heap of this process. {@code clock} runs only timers. */
@@ -50,6 +64,13 @@ public final class Admission {
           group,
           new AdmissionQueue(createBudget(group, settings), readLimits(group, settings), clock));
     }
+    this.cpuRateLimiter =
+        new CpuRateLimiter(Runtime.getRuntime().availableProcessors(), clock.nanoTime(), registry);
+    this.scanPacer =
+        new ScanPacer(
+            getQueue(ResourceGroup.PACED_FRAGMENTS),
+            settings.get(AdmissionSettings.TARGET_PUBLISH_LATENCY),
+            clock);
   }
 
   public Budget getMemory(MemoryShare share) {
@@ -62,6 +83,10 @@ public final class Admission {
 
   public AdmissionQueue getQueue(ResourceGroup group) {
     return requireNonNull(queues.get(group));
+  }
+
+  public ScanPacer getScanPacer() {
+    return scanPacer;
   }
 
   /** Returns the part of the heap that no request can take. */
@@ -84,6 +109,10 @@ public final class Admission {
     return clock;
   }
 
+  CpuRateLimiter getCpuRateLimiter() {
+    return cpuRateLimiter;
+  }
+
   private ConnectionLimiter createConnectionLimiter(String name, int maxCount) {
     return new ConnectionLimiter(new Budget(name, "maxCount", maxCount, registry));
   }
@@ -98,6 +127,7 @@ public final class Admission {
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
       case CACHE_BUILDS -> fromSetting.apply(AdmissionSettings.CACHE_BUILD_CONCURRENCY);
       case MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS -> new Budget(name, "concurrency", 1, registry);
+      case PACED_FRAGMENTS -> new Budget(name, "concurrency", Long.MAX_VALUE, registry);
       case EXPRESSION_MEMORY -> new Budget(name, "limitBytes", EXPRESSION_MEMORY_BYTES, registry);
       case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);
       case PARSE_TREES -> getMemory(MemoryShare.PARSE_TREES);
@@ -125,6 +155,7 @@ public final class Admission {
               "query_large_",
               settings.get(AdmissionSettings.LARGE_MAX_QUEUE_DELAY),
               settings.get(AdmissionSettings.LARGE_QUEUE_TIMEOUT));
+      case PACED_FRAGMENTS -> PACED_FRAGMENT_LIMITS;
       case STATEMENT_TEXT, PARSE_TREES, RETAINED_PARSE_TREES ->
           new AdmissionQueue.Limits(maxLength, "", MEMORY_QUEUE_TIMEOUT, MEMORY_QUEUE_TIMEOUT);
     };

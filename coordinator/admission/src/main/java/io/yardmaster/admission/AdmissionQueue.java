@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * user with the backlog. Thread-safe, and never blocks.
  */
 public final class AdmissionQueue {
+  static final String DELAY_METRIC_NAME = "yardmaster.admission.delay";
+
   /** A request for at most this fraction of the budget does not wait behind larger ones. */
   private static final int SMALL_REQUEST_DIVISOR = 16;
 
@@ -33,8 +35,18 @@ public final class AdmissionQueue {
    *
    * @param settingPrefix starts the names of the two durations in rejections
    * @param maxDelay a user's new requests are rejected while an earlier one has waited longer
+   * @param guaranteedAmount what each user can hold even if others hold the whole budget
    */
-  record Limits(int maxLength, String settingPrefix, Duration maxDelay, Duration timeout) {}
+  record Limits(
+      int maxLength,
+      String settingPrefix,
+      Duration maxDelay,
+      Duration timeout,
+      long guaranteedAmount) {
+    Limits(int maxLength, String settingPrefix, Duration maxDelay, Duration timeout) {
+      this(maxLength, settingPrefix, maxDelay, timeout, /* guaranteedAmount= */ 0);
+    }
+  }
 
   private final Budget budget;
   private final Limits limits;
@@ -51,7 +63,7 @@ public final class AdmissionQueue {
     this.budget = budget;
     this.limits = limits;
     this.clock = clock;
-    this.delayTimer = budget.registerTimer("yardmaster.admission.delay");
+    this.delayTimer = budget.registerTimer(DELAY_METRIC_NAME);
     budget.registerGauge("yardmaster.admission.waiting", this::getWaitingCount);
   }
 
@@ -61,7 +73,10 @@ public final class AdmissionQueue {
    */
   public synchronized Permit requestPermit(String user, long amount) {
     Permit permit = new Permit(this, user, Math.min(amount, budget.getLimit()), clock.nanoTime());
-    boolean skipsQueue = waitingCount == 0 || amount <= budget.getLimit() / SMALL_REQUEST_DIVISOR;
+    boolean skipsQueue =
+        waitingCount == 0
+            || isGuaranteed(permit)
+            || amount <= budget.getLimit() / SMALL_REQUEST_DIVISOR;
     if (skipsQueue && tryHold(permit)) {
       permit.getGrant().complete(permit);
       return permit;
@@ -83,6 +98,14 @@ public final class AdmissionQueue {
 
   public synchronized int getWaitingCount() {
     return waitingCount;
+  }
+
+  /** Only for a queue whose permits have the amount 1, since a larger one might never fit. */
+  void setLimit(long limit) {
+    if (limit != budget.getLimit()) {
+      budget.setLimit(limit);
+      grantWaitingPermits();
+    }
   }
 
   void releasePermit(Permit permit) {
@@ -128,11 +151,19 @@ public final class AdmissionQueue {
   }
 
   private boolean tryHold(Permit permit) {
-    permit.isHeld = budget.tryReserve(permit.amount);
-    if (permit.isHeld) {
-      heldAmountByUser.merge(permit.user, permit.amount, Long::sum);
+    if (isGuaranteed(permit)) {
+      budget.forceReserve(permit.amount);
+    } else if (!budget.tryReserve(permit.amount)) {
+      return false;
     }
-    return permit.isHeld;
+    permit.isHeld = true;
+    heldAmountByUser.merge(permit.user, permit.amount, Long::sum);
+    return true;
+  }
+
+  private boolean isGuaranteed(Permit permit) {
+    return permit.amount
+        <= limits.guaranteedAmount() - heldAmountByUser.getOrDefault(permit.user, 0L);
   }
 
   private void schedulePoll() {

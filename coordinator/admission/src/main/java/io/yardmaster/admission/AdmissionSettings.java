@@ -58,6 +58,11 @@ public final class AdmissionSettings {
           1,
           1,
           "The exports that start at once on this coordinator. Each counts until it has waited 250 ms for its client, and waits like a large query.");
+  public static final Setting<Duration> TARGET_PUBLISH_LATENCY =
+      Setting.ofDuration(
+          "target_publish_latency",
+          "20ms",
+          "Large scans run on fewer cores of the storage nodes while loads take longer than this from their commit until they are visible.");
   public static final Setting<Duration> SMALL_MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "query_small_max_queue_delay",
@@ -96,6 +101,7 @@ public final class AdmissionSettings {
           SMALL_CONCURRENCY,
           LARGE_CONCURRENCY,
           EXPORT_CONCURRENCY,
+          TARGET_PUBLISH_LATENCY,
           SMALL_MAX_QUEUE_DELAY,
           SMALL_QUEUE_TIMEOUT,
           LARGE_MAX_QUEUE_DELAY,

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class Budget {
   private final String name;
   private final String limitName;
-  private final long limit;
   private final long guaranteedAmount;
   private final @Nullable Budget parent;
   private final MeterRegistry registry;
   private final AtomicLong usedAmount = new AtomicLong();
+  private volatile long limit;
 
   /**
    * Creates a budget without a parent.
@@ -37,7 +37,7 @@ public final class Budget {
    * @param limitName names {@code limit} in rejections; the setting, if there is one
    */
   Budget(String name, String limitName, long limit, MeterRegistry registry) {
-    this(name, limitName, limit, limit, null, registry);
+    this(name, limitName, limit, Long.MAX_VALUE, null, registry);
   }
 
   private Budget(
@@ -54,7 +54,7 @@ public final class Budget {
     this.parent = parent;
     this.registry = registry;
     registerGauge("yardmaster.admission.used", usedAmount::get);
-    registerGauge("yardmaster.admission.limit", () -> limit);
+    registerGauge("yardmaster.admission.limit", this::getLimit);
     RejectedException.registerCounters(registry, name);
   }
 
@@ -116,6 +116,16 @@ public final class Budget {
         name,
         reason,
         "%s, with used=%d of %s=%d".formatted(detail, usedAmount.get(), limitName, limit));
+  }
+
+  /** Amounts that are reserved stay so, even above {@code newLimit}. */
+  void setLimit(long newLimit) {
+    limit = newLimit;
+  }
+
+  /** Ignores the limit. Only for a budget without a parent. */
+  void forceReserve(long amount) {
+    usedAmount.addAndGet(amount);
   }
 
   void countRejection(Reason reason) {

@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class RequestControl {
   private static final ScopedValue<RequestControl> CURRENT = ScopedValue.newInstance();
 
-  /** Virtual threads are not preempted, so a long computation yields its carrier this often. */
+  /** Virtual threads are not preempted, so a long computation may be paused this often. */
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** A longer slice has probably blocked on a socket. Virtual threads have no CPU time clock. */
+  private static final long MAX_CHARGED_SLICE_NANOS = 2 * TIME_SLICE_NANOS;
+
+  /** Loads and panels end within this many slices, and so are never paused. */
+  private static final int UNCHARGED_SLICE_COUNT = 10;
 
   /** Keeps the deadline arithmetic far from overflow. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
@@ -32,7 +38,7 @@ public final class RequestControl {
   private final long startNanos;
   private long timeoutNanos;
   private long sliceStartNanos;
-  private int yieldCount;
+  private long sliceCount;
   private long queueNanos;
   private volatile boolean cancelled;
   private volatile @Nullable Thread waitingThread;
@@ -103,11 +109,6 @@ public final class RequestControl {
     return Duration.ofNanos(getDeadlineNanos() - nowNanos);
   }
 
-  /** Returns how many time slices the request has used up. */
-  public int getYieldCount() {
-    return yieldCount;
-  }
-
   /** Returns the time spent in {@link #awaitPermit}. */
   public Duration getQueueTime() {
     return Duration.ofNanos(queueNanos);
@@ -118,14 +119,17 @@ public final class RequestControl {
     LockSupport.unpark(waitingThread);
   }
 
-  /** Throws {@code CANCELLED} or {@code TIMEOUT} if the request must stop. */
-  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread does give up its carrier.
+  /**
+   * Throws {@code CANCELLED} or {@code TIMEOUT} if the request must stop, and pauses while long
+   * computations exceed their share of the CPU time.
+   */
   public void checkRunning() {
     long nowNanos = clock.nanoTime();
     throwIfStopped(nowNanos);
     if (nowNanos - sliceStartNanos > TIME_SLICE_NANOS) {
-      yieldCount++;
-      Thread.yield();
+      if (++sliceCount > UNCHARGED_SLICE_COUNT) {
+        pauseAfterSlice(nowNanos);
+      }
       sliceStartNanos = clock.nanoTime();
     }
   }
@@ -185,6 +189,14 @@ public final class RequestControl {
     CompletableFuture<Duration> timer = new CompletableFuture<>();
     clock.schedule(duration, () -> timer.complete(duration));
     awaitResult(timer);
+  }
+
+  private void pauseAfterSlice(long nowNanos) {
+    long sliceNanos = Math.min(nowNanos - sliceStartNanos, MAX_CHARGED_SLICE_NANOS);
+    long delayNanos = admission.getCpuRateLimiter().chargeSlice(sliceNanos, nowNanos);
+    waitingThread = Thread.currentThread();
+    LockSupport.parkNanos(Math.min(delayNanos, getDeadlineNanos() - nowNanos));
+    waitingThread = null;
   }
 
   private void throwIfStopped(long nowNanos) {

@@ -30,6 +30,7 @@ import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
+import io.yardmaster.query.resource.PublishLatencyListener;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.RpcSettings;
@@ -192,6 +193,7 @@ public final class Coordinator implements AutoCloseable {
   private void serveClients(ClusterContext cluster, NettyTransport transport) {
     SqlTextParser parser = new SqlTextParser();
     QueryPlanner planner = new QueryPlanner(parser, settings, registry);
+    cluster.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
     QueryExecutor executor =
         new DistributedQueryExecutor(
             cluster,

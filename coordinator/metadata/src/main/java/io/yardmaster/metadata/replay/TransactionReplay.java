@@ -27,6 +27,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.metadata.proto.Visible;
 import io.yardmaster.protocol.PartitionVersion;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -157,7 +158,8 @@ record TransactionReplay(MetadataDelta delta) {
                 visible,
                 txnId,
                 write.getRowCount(),
-                transaction.getStatus().getLostRowsDiscarded()));
+                transaction.getStatus().getLostRowsDiscarded(),
+                Duration.ofMillis(delta.timeMillis - transaction.getStatus().getTimeMillis())));
         new KeyDeletionReplay(delta).markVisible(write);
       }
     }

@@ -1,6 +1,9 @@
 package io.yardmaster.query.cache;
 
 import com.google.common.collect.Iterators;
+import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.AdmissionQueue;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Output;
@@ -38,7 +41,7 @@ public final class DispatchingViewScanner implements ViewScanner {
   }
 
   /** Returns a scanner of the partitions of {@code image}, with a deadline of its own. */
-  public static ViewScanner createDetached(
+  public static DispatchingViewScanner createDetached(
       StageDispatcher dispatcher, EventLoop clock, MetadataImage image) {
     return new DispatchingViewScanner(
         dispatcher,
@@ -51,6 +54,15 @@ public final class DispatchingViewScanner implements ViewScanner {
                 /* memoryLimitBytes= */ 0,
                 /* hedgingAllowed= */ false,
                 new ReplicaFailures()));
+  }
+
+  /** Returns a scanner whose fragments take permits, as one user for the whole cache. */
+  public DispatchingViewScanner withPacing(Admission admission) {
+    AdmissionQueue queue = admission.getQueue(ResourceGroup.PACED_FRAGMENTS);
+    return new DispatchingViewScanner(
+        dispatcher,
+        rowCount ->
+            contexts.apply(rowCount).withPacing(() -> queue.requestPermit("result_cache", 1)));
   }
 
   @Override

@@ -42,7 +42,9 @@ public interface ResultCacheFactory {
               admission,
               cluster.metadata()::getImage,
               deltas,
-              image -> DispatchingViewScanner.createDetached(dispatcher, clock, image),
+              image ->
+                  DispatchingViewScanner.createDetached(dispatcher, clock, image)
+                      .withPacing(admission),
               virtualThreads,
               buildExecutor,
               () -> ThreadLocalRandom.current().nextLong(),

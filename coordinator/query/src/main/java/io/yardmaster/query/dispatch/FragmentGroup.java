@@ -76,8 +76,8 @@ final class FragmentGroup implements Executor {
     scheduleCheck(services.hedgePolicy().getDelay(), listener);
   }
 
-  long countRunningFragments() {
-    return fragments.stream().filter(RemoteFragment::isRunning).count();
+  long countUnfinishedFragments() {
+    return fragments.stream().filter(RemoteFragment::isUnfinished).count();
   }
 
   void fail(YardmasterException failure) {

@@ -3,6 +3,7 @@ package io.yardmaster.query.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.yardmaster.admission.Permit;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.CancelQueryRequest;
@@ -50,7 +51,9 @@ final class RemoteFragment {
   private final int fragmentId;
   private final NodeScan scan;
   private final String address;
+  private final FragmentPermit permit;
   private Consumer<YardmasterException> failureHandler;
+  private boolean pending = true;
   private boolean running;
   private boolean awaitingReply;
   private boolean probing;
@@ -61,6 +64,7 @@ final class RemoteFragment {
     this.fragmentId = fragmentId;
     this.scan = scan;
     this.address = group.getContext().image().getNode(scan.nodeId()).getAddress();
+    this.permit = new FragmentPermit(services.eventLoop());
     this.failureHandler = group::fail;
   }
 
@@ -88,6 +92,21 @@ final class RemoteFragment {
     failureHandler = handler;
   }
 
+  /**
+   * Runs {@code startAction} once the permit is granted, unless the fragment is cancelled first.
+   */
+  void runWhenGranted(Permit requestedPermit, Runnable startAction) {
+    permit.runWhenGranted(
+        requestedPermit,
+        () ->
+            group.execute(
+                () -> {
+                  if (pending) {
+                    startAction.run();
+                  }
+                }));
+  }
+
   /** Starts a fragment whose single stream the coordinator reads. */
   void startForCoordinator(Plan plan, long bufferBytes, Consumer<Page> firstPageHandler) {
     start(newExecuteRequest(plan, bufferBytes).setInlineFirstPage(true), firstPageHandler);
@@ -99,6 +118,7 @@ final class RemoteFragment {
   }
 
   void fetchPageAfter(Page previous, Consumer<Page> pageHandler) {
+    permit.endPause();
     FetchPageRequest fetch =
         FragmentPages.createNextFetch(group.getQueryId(), fragmentId, previous);
     call(
@@ -114,6 +134,8 @@ final class RemoteFragment {
 
   /** Stops the fragment if it may still run, and discards its later replies. */
   void cancel() {
+    pending = false;
+    permit.release();
     if (running) {
       running = false;
       CancelQueryRequest.Builder cancel =
@@ -130,8 +152,8 @@ final class RemoteFragment {
     }
   }
 
-  boolean isRunning() {
-    return running;
+  boolean isUnfinished() {
+    return pending || running;
   }
 
   boolean isAwaitingReply() {
@@ -162,6 +184,7 @@ final class RemoteFragment {
   }
 
   private void start(ExecuteFragmentRequest.Builder request, Consumer<Page> pageHandler) {
+    pending = false;
     running = true;
     services.fragmentCounter().increment();
     call(newRequest().setExecuteFragment(request), pageHandler);
@@ -196,6 +219,11 @@ final class RemoteFragment {
       Page page = FragmentPages.getBody(reply).getPage();
       running = !page.getLast();
       awaitingReply = false;
+      if (running) {
+        permit.beginPause();
+      } else {
+        permit.release();
+      }
       for (OperatorStatistics statistics : page.getStatisticsList()) {
         services.nodeSecondsCounter().increment(statistics.getElapsedNanos() / 1e9);
         services.scannedRowCounter().increment((double) statistics.getScannedRowCount());

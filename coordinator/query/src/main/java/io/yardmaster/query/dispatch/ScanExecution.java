@@ -2,6 +2,7 @@ package io.yardmaster.query.dispatch;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Counter;
+import io.yardmaster.admission.Permit;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.protocol.Page;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ScanExecution {
   private static final Duration SLOW_NODE_PENALTY = Duration.ofSeconds(2);
 
+  /** Nodes keep a replaced version for 10 minutes by default, unless a fragment has opened it. */
+  private static final Duration MAX_PACING_TIME = Duration.ofMinutes(5);
+
   private record OpenStream(RemoteFragment fragment, Page firstPage) {}
 
   private final DispatchServices services;
@@ -31,9 +36,13 @@ final class ScanExecution {
   private final FragmentGroup group;
   private final StageOutput output;
   private final boolean hedgingEnabled;
+  private final long pacingDeadlineNanos;
   private List<Attempt> rootAttempts = List.of();
+  private int startedRootCount;
   private int answeredRootCount;
-  private long medianLatencyNanos;
+
+  /** The highest latency among the first half of the answers: the median, unless they are paced. */
+  private long typicalLatencyNanos;
 
   ScanExecution(
       DispatchServices services,
@@ -46,13 +55,33 @@ final class ScanExecution {
     this.group = group;
     this.output = output;
     this.hedgingEnabled = hedgingEnabled;
+    this.pacingDeadlineNanos = services.eventLoop().nanoTime() + MAX_PACING_TIME.toNanos();
   }
 
   void start() {
     rootAttempts = createAttempts(TabletScan.listTablets(stage.partitions()), null, LongSet.of());
-    rootAttempts.forEach(Attempt::start);
+    startRoots();
     group.startChecks(this::hedgeStragglers);
     finishIfAnswered();
+  }
+
+  /** A paced stage queues one fragment at a time, so that stages take turns. */
+  private void startRoots() {
+    Supplier<Permit> permits = group.getContext().fragmentPermits();
+    if (permits == null || services.eventLoop().nanoTime() - pacingDeadlineNanos > 0) {
+      while (startedRootCount < rootAttempts.size()) {
+        rootAttempts.get(startedRootCount++).start();
+      }
+    } else if (startedRootCount < rootAttempts.size()) {
+      Attempt next = rootAttempts.get(startedRootCount);
+      next.fragment.runWhenGranted(
+          permits.get(),
+          () -> {
+            startedRootCount++;
+            next.start();
+            startRoots();
+          });
+    }
   }
 
   private List<Attempt> createAttempts(
@@ -67,10 +96,12 @@ final class ScanExecution {
 
   /** While most fragments are unanswered, it is the query that is slow, and not a node. */
   private void hedgeStragglers() {
-    if (hedgingEnabled && answeredRootCount >= rootAttempts.size() / 2) {
+    if (hedgingEnabled && answeredRootCount >= startedRootCount / 2) {
       long minAgeNanos =
-          Math.max(services.hedgePolicy().getDelay().toNanos() / 2, 2 * medianLatencyNanos);
-      rootAttempts.forEach(attempt -> attempt.hedgeIfOlderThan(minAgeNanos));
+          Math.max(services.hedgePolicy().getDelay().toNanos() / 2, 2 * typicalLatencyNanos);
+      rootAttempts
+          .subList(0, startedRootCount)
+          .forEach(attempt -> attempt.hedgeIfOlderThan(minAgeNanos));
     }
   }
 
@@ -79,8 +110,8 @@ final class ScanExecution {
       stream.fragment().setFailureHandler(group::fail);
       output.addStream(stream.fragment(), stream.firstPage());
     }
-    if (++answeredRootCount == rootAttempts.size() / 2) {
-      medianLatencyNanos = latencyNanos;
+    if (++answeredRootCount <= rootAttempts.size() / 2) {
+      typicalLatencyNanos = Math.max(typicalLatencyNanos, latencyNanos);
     }
     finishIfAnswered();
   }
@@ -99,7 +130,7 @@ final class ScanExecution {
     /** The nodes on which an ancestor is slow or ran out of memory. */
     private final LongSet excludedNodeIds;
 
-    private final long startNanos = services.eventLoop().nanoTime();
+    private long startNanos;
     private List<Attempt> replacements = List.of();
     private List<OpenStream> answer = List.of();
     private boolean hedged;
@@ -112,6 +143,7 @@ final class ScanExecution {
     }
 
     void start() {
+      startNanos = services.eventLoop().nanoTime();
       fragment.setFailureHandler(this::handleFailure);
       fragment.startForCoordinator(
           stage.planFactory().createPlan(fragment.getScan(), List.of()),

@@ -121,7 +121,7 @@ public final class StageOutput implements AutoCloseable {
         fragment.fetchPageAfter(buffered.page(), page -> addPage(fragment, page));
       }
     }
-    incomingBytes = hasPausedStream ? maxPageBytes * group.countRunningFragments() : 0;
+    incomingBytes = hasPausedStream ? maxPageBytes * group.countUnfinishedFragments() : 0;
     bufferedPages.clear();
     hasPausedStream = false;
     return batches;

@@ -126,7 +126,12 @@ final class RunningQuery implements QueryResult {
               services.shared(), physicalPlan, options, dispatchContext, control, permit);
       QueryAttempt current =
           new QueryAttempt(
-              services, physicalPlan, resources, createCacheReaders(), cost.isHeavy(), retryPolicy);
+              services,
+              physicalPlan,
+              resources,
+              createCacheReaders(resources),
+              cost.isHeavy(),
+              retryPolicy);
       attempt = current;
       try {
         current.fillBuffer();
@@ -140,14 +145,16 @@ final class RunningQuery implements QueryResult {
   }
 
   /** Returns null if the query bypasses the cache. */
-  private @Nullable Supplier<CacheReader> createCacheReaders() {
+  private @Nullable Supplier<CacheReader> createCacheReaders(AttemptResources resources) {
     ResultCache cache = services.resultCache();
     if (cache == null || !options.resultCacheEnabled()) {
       return null;
     }
-    DispatchContext context = dispatchContext;
-    ViewScanner scanner = new DispatchingViewScanner(services.shared().dispatcher(), _ -> context);
-    return () -> cache.openReader(context.image(), scanner);
+    MetadataImage image = dispatchContext.image();
+    ViewScanner scanner =
+        new DispatchingViewScanner(
+            services.shared().dispatcher(), _ -> resources.getDispatchContext());
+    return () -> cache.openReader(image, scanner);
   }
 
   /** Throws {@code failure} unless another attempt may succeed. */

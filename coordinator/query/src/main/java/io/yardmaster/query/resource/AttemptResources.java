@@ -24,18 +24,13 @@ import java.util.function.Consumer;
  * permit for it, and releases the memory at the end. Confined to the query's thread.
  */
 public final class AttemptResources {
-  /**
-   * A query that computes for about 50 ms on the coordinator needs a permit even without a scan.
-   */
-  private static final int MAX_YIELD_COUNT_WITHOUT_PERMIT = 25;
-
   private final QueryServices services;
-  private final DispatchContext dispatch;
   private final RequestControl control;
   private final QueryPermit permit;
   private final ScanClassifier classifier;
   private final QueryMemory.Account memory;
   private final LocalOperatorFactory operatorFactory;
+  private volatile DispatchContext dispatch;
   private boolean canRestart = true;
 
   public AttemptResources(
@@ -64,6 +59,11 @@ public final class AttemptResources {
     return control;
   }
 
+  /** Returns the context for the scans that have been admitted. Any thread may call it. */
+  public DispatchContext getDispatchContext() {
+    return dispatch;
+  }
+
   public ExpressionCompiler getCompiler() {
     return services.compiler();
   }
@@ -80,6 +80,10 @@ public final class AttemptResources {
     ResourceGroup group = scans.isEmpty() ? null : classifier.classifyScans(scans);
     if (group != null) {
       enterGroup(group);
+      if (classifier.needsPacing(scans)) {
+        dispatch =
+            dispatch.withPacing(() -> control.requestPermit(ResourceGroup.PACED_FRAGMENTS, 1));
+      }
     }
     if (group == ResourceGroup.EXPORTS) {
       memory.expectExport();
@@ -107,8 +111,6 @@ public final class AttemptResources {
     control.checkRunning();
     if (canRestart && memory.isMemoryIntensive()) {
       enterGroup(ResourceGroup.MEMORY_INTENSIVE_QUERIES);
-    } else if (canRestart && control.getYieldCount() > MAX_YIELD_COUNT_WITHOUT_PERMIT) {
-      enterGroup(ResourceGroup.SMALL_QUERIES);
     }
     memory.reportUsage();
   }

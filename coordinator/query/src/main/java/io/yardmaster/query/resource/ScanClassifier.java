@@ -7,6 +7,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ final class ScanClassifier {
   private static final long MAX_POINT_QUERY_ROW_COUNT = 100_000;
 
   private static final long MIN_EXPORT_ROW_COUNT = 100_000;
+
+  /** A dashboard that misses more rows than this in the result cache waits for a build. */
+  private static final long MAX_UNPACED_ROW_COUNT = 500_000;
 
   private final PhysicalPlan plan;
   private final int largeTabletCount;
@@ -38,7 +42,7 @@ final class ScanClassifier {
     boolean isSmallScan = tabletCount <= 1 && rowCount <= MAX_POINT_QUERY_ROW_COUNT;
     if (isSmallScan || (tabletCount == 1 && hasEquality(scans.getFirst()))) {
       boolean readsFewRows = isSmallScan || scans.getFirst().hasPrunedBuckets();
-      return readsFewRows && !hasJoin(plan) ? null : ResourceGroup.SMALL_QUERIES;
+      return readsFewRows && !hasJoin(plan, _ -> true) ? null : ResourceGroup.SMALL_QUERIES;
     }
     if (isExport(plan)) {
       return ResourceGroup.EXPORTS;
@@ -46,6 +50,17 @@ final class ScanClassifier {
     return tabletCount > largeTabletCount || rowCount > largeRowCount
         ? ResourceGroup.LARGE_QUERIES
         : ResourceGroup.SMALL_QUERIES;
+  }
+
+  /** Returns whether the fragments of {@code scans} would delay loads if all started at once. */
+  boolean needsPacing(List<PartitionScan> scans) {
+    ResourceGroup group = classifyScans(scans);
+    if (group != ResourceGroup.SMALL_QUERIES) {
+      return group != null;
+    }
+    double rowCount = (double) sentRowCount + PartitionScan.estimateRowCount(scans);
+    boolean isQuadratic = hasJoin(plan, join -> join.keys().isEmpty());
+    return (isQuadratic ? rowCount * rowCount : rowCount) > MAX_UNPACED_ROW_COUNT;
   }
 
   void addSentScans(List<PartitionScan> scans) {
@@ -70,9 +85,10 @@ final class ScanClassifier {
   }
 
   /** A join can multiply few rows into any number. */
-  private static boolean hasJoin(PhysicalPlan plan) {
-    return plan instanceof PhysicalPlan.Operation(LogicalPlan.Join _, _)
-        || Iterables.any(plan.getInputs(), ScanClassifier::hasJoin);
+  private static boolean hasJoin(PhysicalPlan plan, Predicate<LogicalPlan.Join> condition) {
+    return (plan instanceof PhysicalPlan.Operation(LogicalPlan.Join join, _)
+            && condition.test(join))
+        || Iterables.any(plan.getInputs(), input -> hasJoin(input, condition));
   }
 
   private static boolean hasEquality(PartitionScan scan) {

@@ -43,6 +43,7 @@ public final class ExecutorFixture {
   public final FakeStorageNodes nodes;
   public final FakeDeltaSource deltas;
   public final List<String> alerts = new CopyOnWriteArrayList<>();
+  public final Admission admission;
   public final QueryExecutor executor;
   private final TestWarehouse warehouse;
   private final List<Thread> readerThreads = new ArrayList<>();
@@ -51,7 +52,7 @@ public final class ExecutorFixture {
     this.warehouse = warehouse;
     nodes = new FakeStorageNodes(warehouse, eventLoop);
     deltas = new FakeDeltaSource(warehouse);
-    Admission admission =
+    admission =
         new Admission(
             settings
                 .with(AdmissionSettings.SPILL_DIRECTORY, System.getProperty("java.io.tmpdir"))
@@ -77,7 +78,8 @@ public final class ExecutorFixture {
                         deltas,
                         image ->
                             DispatchingViewScanner.createDetached(
-                                dispatcher, admission.getClock(), image),
+                                    dispatcher, admission.getClock(), image)
+                                .withPacing(admission),
                         Runnable::run,
                         Runnable::run,
                         new Random(1),

@@ -18,6 +18,7 @@ import io.yardmaster.metadata.history.MemoryStore;
 import io.yardmaster.query.cache.DispatchingViewScanner;
 import io.yardmaster.query.dispatch.DispatchingTabletScanner;
 import io.yardmaster.query.dispatch.StageDispatcher;
+import io.yardmaster.query.resource.PublishLatencyListener;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.delta.DeltaStore;
 import io.yardmaster.resultcache.store.CacheEnvironment;
@@ -101,6 +102,7 @@ public final class CoordinatorHost extends Host {
     Admission admission =
         new Admission(
             context.settings(), meters, process.createEventLoop(), /* heapBytes= */ 2L << 30);
+    context.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
     LoadService loads = new LoadService(context, admission, process.createEventLoop(), random);
     StageDispatcher dispatcher =
         new StageDispatcher(
@@ -146,7 +148,9 @@ public final class CoordinatorHost extends Host {
             admission,
             context.metadata()::getImage,
             new CountingDeltaSource(scheduler, deltas, deltaDefect),
-            image -> DispatchingViewScanner.createDetached(dispatcher, loop, image),
+            image ->
+                DispatchingViewScanner.createDetached(dispatcher, loop, image)
+                    .withPacing(admission),
             loop,
             background,
             scheduler.getRandom(),
