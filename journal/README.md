@@ -43,6 +43,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
 - [A pre-committed load cannot be repaired](precommit-durability.md)
+- [Do the tests of the reported faults fail without their fixes?](reported-faults.md)
 - [Two-phase loads that share versions](shared-two-phase-loads.md)
 - [Remembering a diverged replica](diverged-replicas.md)
 - [Adopting a live tier](adoption.md)

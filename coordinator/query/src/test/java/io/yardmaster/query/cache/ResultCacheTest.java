@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,6 +255,18 @@ class ResultCacheTest {
 
     assertThat(runRepeatedly(plan, 2)).containsExactly(2 * BUCKET_COUNT, BUCKET_COUNT);
     fixture.assertNothingLeaked();
+  }
+
+  @Test
+  void cachesANarrowDateRangeAfterAWideOneWithALargeResult() {
+    LogicalPlan firstDays = scanTable(events, compareColumn(DAY, "less", 3));
+    UnaryOperator<LogicalPlan> panel =
+        days -> new LogicalPlan.Join(PlanNode.Join.Kind.INNER, days, firstDays, List.of(), null, 1);
+    LogicalPlan oneDay =
+        scanTable(events, compareColumn(DAY, "greater", 3), compareColumn(DAY, "less", 5));
+    runRepeatedly(panel.apply(scanTable(events)), 3);
+
+    assertThat(runRepeatedly(panel.apply(oneDay), 3)).endsWith(0);
   }
 
   @Test
