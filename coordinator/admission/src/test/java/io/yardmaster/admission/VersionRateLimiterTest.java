@@ -56,12 +56,12 @@ class VersionRateLimiterTest {
 
   @Test
   void reportsNodeThatLeavesFullReplicaUnmergedForSeconds() {
-    recordSample(100, 0, 30);
-    recordSample(101, 0, 31);
+    recordSample(100, 0, 32);
+    recordSample(101, 0, 33);
     assertThat(limiter.takeBackloggedNodeIds()).isEmpty();
     clock.advanceTime(Duration.ofSeconds(4));
 
-    recordSample(102, 0, 32);
+    recordSample(102, 0, 34);
 
     assertThat(limiter.takeBackloggedNodeIds()).containsExactly(1L);
   }

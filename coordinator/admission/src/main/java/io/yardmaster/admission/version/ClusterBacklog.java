@@ -12,6 +12,9 @@ public final class ClusterBacklog {
   /** The remaining capacity merges the rowsets that a burst has left. */
   private static final double TARGET_UTILIZATION = 0.9;
 
+  /** A longer delay saves hardly any more versions. */
+  private static final double MAX_DELAY_SECONDS = 2;
+
   private double backlogSeconds;
   private boolean isCapacityKnown;
 
@@ -30,7 +33,7 @@ public final class ClusterBacklog {
         Math.clamp(
             backlogSeconds + rowsetCount / capacity - TARGET_UTILIZATION * elapsedSeconds,
             0,
-            CURVE.maxBacklog());
+            CURVE.computeBacklog(MAX_DELAY_SECONDS));
   }
 
   /** Continues from the delay of an earlier master. */

@@ -7,7 +7,7 @@ final class ReplicaBacklog {
   // A node with spare capacity merges this many new rowsets, or this many in all, within this time,
   // even uneven ones.
   private static final int MERGEABLE_VERSION_COUNT = 10;
-  private static final int MERGEABLE_ROWSET_COUNT = 24;
+  private static final int MERGEABLE_ROWSET_COUNT = 33;
   private static final long MERGE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A count also falls a little when staged rowsets are published or aborted. */

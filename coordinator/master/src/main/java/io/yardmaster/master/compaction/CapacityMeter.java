@@ -26,12 +26,17 @@ final class CapacityMeter {
   /** Capacities grow by this factor in a round without saturation, in case they are too low. */
   private static final double GROWTH_FACTOR = 1.01;
 
+  /** A peak exceeds the capacity by about the rest, through noise. */
+  private static final double MIN_SHARE_OF_PEAK = 0.9;
+
   /**
+   * @param recentPeakRate the highest sustained merge rate. It decays while the node falls behind,
+   *     since it may have become slower.
    * @param unmergedCount by how many rowsets the node has fallen behind while it was polled
    */
   private record NodeSample(
       GetCountersReply counters,
-      double previousMergeRate,
+      double recentPeakRate,
       double mergeRate,
       long previousUnmergedCount,
       long unmergedCount) {
@@ -39,9 +44,12 @@ final class CapacityMeter {
       this(counters, 0, 0, 0, 0);
     }
 
-    /** Merges that end together can raise the rate of a single round by half. */
-    double getSustainedMergeRate() {
-      return (previousMergeRate + mergeRate) / 2;
+    /**
+     * Rowsets that are too few to merge make a node seem saturated, also once a delay has lowered
+     * its rate.
+     */
+    double estimateCapacity() {
+      return Math.max(1, Math.max(mergeRate, MIN_SHARE_OF_PEAK * recentPeakRate));
     }
 
     boolean wasBehindThroughout() {
@@ -53,12 +61,18 @@ final class CapacityMeter {
           newCounters.getPublishedRowsetCount() - counters.getPublishedRowsetCount();
       long mergedCount = newCounters.getCompactedRowsetCount() - counters.getCompactedRowsetCount();
       boolean hasRestarted = publishedCount < 0 || mergedCount < 0;
+      boolean isFallingBehind = mergedCount < SLOW_CAPACITY_SHARE * publishedCount;
+      double newRate = mergedCount / elapsedSeconds;
+      // Merges that end together can raise the rate of a single round by half.
+      double sustainedRate = (mergeRate + newRate) / 2;
       return hasRestarted
           ? new NodeSample(newCounters)
           : new NodeSample(
               newCounters,
-              mergeRate,
-              mergedCount / elapsedSeconds,
+              Math.max(
+                  isFallingBehind ? MIN_SHARE_OF_PEAK * recentPeakRate : recentPeakRate,
+                  sustainedRate),
+              newRate,
               unmergedCount,
               Math.max(0, unmergedCount + publishedCount - mergedCount));
     }
@@ -100,7 +114,7 @@ final class CapacityMeter {
                 node ->
                     backloggedNodeIds.contains(node.getKey())
                         && node.getValue().wasBehindThroughout()),
-            sample -> Math.max(1, sample.mergeRate()));
+            NodeSample::estimateCapacity);
     if (saturatedRates.isEmpty()) {
       typicalCapacity *= GROWTH_FACTOR;
       updateCapacities(capacities.typicalCapacity() * GROWTH_FACTOR, saturatedRates);
@@ -134,7 +148,7 @@ final class CapacityMeter {
   /** What a node has merged is a lower bound of its capacity, saturated or not. */
   private void recordMergeRates() {
     for (NodeSample sample : samplesByNodeId.values()) {
-      peakMergeRate = Math.max(peakMergeRate, sample.getSustainedMergeRate());
+      peakMergeRate = Math.max(peakMergeRate, sample.recentPeakRate());
     }
     if (isProvisional && typicalCapacity < SLOW_CAPACITY_SHARE * peakMergeRate) {
       typicalCapacity = Double.POSITIVE_INFINITY;

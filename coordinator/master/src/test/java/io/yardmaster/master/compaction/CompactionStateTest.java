@@ -26,6 +26,9 @@ class CompactionStateTest {
   /** The other nodes get half as many rowsets. */
   private int busyNodeCount = NODE_COUNT;
 
+  /** The rowsets a second that each node gets on replicas that have too few for a merge. */
+  private long unmergeableRate;
+
   @Test
   void holdsPublishRateBelowCapacityOfSaturatedNodes() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
@@ -101,6 +104,15 @@ class CompactionStateTest {
   }
 
   @Test
+  void keepsCapacityWhenDelayedNodesRetainUnmergeableRowsets() {
+    unmergeableRate = 1;
+
+    runSeconds(600, 200, _ -> 64, this::hasBacklog);
+
+    assertThat(getStatus().getNodeCapacity()).isBetween(55.0, 75.0);
+  }
+
+  @Test
   void continuesFromStatusOfEarlierMaster() {
     runSeconds(60, 200, _ -> 64, this::hasBacklog);
     ThrottleStatus earlierStatus = getStatus();
@@ -145,7 +157,9 @@ class CompactionStateTest {
       for (int node = 0; node < NODE_COUNT; node++) {
         publishedCounts[node] += node < busyNodeCount ? publishRate : publishRate / 2;
         mergedCounts[node] =
-            Math.min(publishedCounts[node], mergedCounts[node] + getCapacity.applyAsLong(node));
+            Math.min(
+                publishedCounts[node] - unmergeableRate * elapsedSeconds,
+                mergedCounts[node] + getCapacity.applyAsLong(node));
         GetCountersReply counters =
             GetCountersReply.newBuilder()
                 .setPublishedRowsetCount(publishedCounts[node])
