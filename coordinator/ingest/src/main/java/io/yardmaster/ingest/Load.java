@@ -65,6 +65,7 @@ public final class Load implements AutoCloseable {
   private long tabletCount;
   private @Nullable CheckedStream stream;
   private long prepareNanos;
+  private boolean hasConcurrentArrivals;
   private boolean ended;
 
   Load(
@@ -112,6 +113,11 @@ public final class Load implements AutoCloseable {
   /** Sets the time that the caller spent on the request before it began this load. */
   public void setPrepareTime(Duration duration) {
     prepareNanos = duration.toNanos();
+  }
+
+  /** Sets whether other loads of the table are about to commit, so that a group waits for them. */
+  public void setConcurrentArrivals(boolean hasConcurrentArrivals) {
+    this.hasConcurrentArrivals = hasConcurrentArrivals;
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -188,7 +194,8 @@ public final class Load implements AutoCloseable {
                     label,
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
-                    newKeyRule.isPresent() ? localStartTime : null))
+                    newKeyRule.isPresent() ? localStartTime : null,
+                    hasConcurrentArrivals))
             : stream.commit(buffer.takeRows(), label, this::createDeadline);
     memory.finishInput();
     return endWith(

@@ -11,6 +11,9 @@ public enum Feature {
   /** The reply to a forwarded load has the time of each phase. */
   LOAD_PHASE_TIMES(2),
 
+  /** A forwarded load says whether more loads of its table are arriving. */
+  CONCURRENT_ARRIVALS(2),
+
   /** The bound of the stored sums of each partition, which replay keeps and checks. */
   SUM_BOUNDS(2),
 

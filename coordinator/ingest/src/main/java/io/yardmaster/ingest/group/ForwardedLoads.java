@@ -34,6 +34,9 @@ final class ForwardedLoads {
         .setLabel(load.label())
         .setNewKeyTime(Objects.toString(load.newKeyTime(), ""))
         .setTimeoutMillis(context.getRemainingTime(load.deadlineNanos()).toMillis())
+        .setHasConcurrentArrivals(
+            load.hasConcurrentArrivals()
+                && context.getImage().supports(Feature.CONCURRENT_ARRIVALS))
         .setJournalIndex(context.getImage().journalIndex())
         .build();
   }
@@ -53,7 +56,8 @@ final class ForwardedLoads {
         load.getLabel(),
         CommitOptions.UNCONDITIONAL,
         context.createDeadline(Duration.ofMillis(load.getTimeoutMillis())),
-        load.getNewKeyTime().isEmpty() ? null : LocalDateTime.parse(load.getNewKeyTime()));
+        load.getNewKeyTime().isEmpty() ? null : LocalDateTime.parse(load.getNewKeyTime()),
+        load.getHasConcurrentArrivals());
   }
 
   static ForwardReply encodeResult(LoadResult result, MetadataImage image) {

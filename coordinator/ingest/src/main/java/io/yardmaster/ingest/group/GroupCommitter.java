@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits small loads in groups. There is no fixed window: a group is dispatched as soon as its
- * partitions have no earlier group in flight and the {@link VersionRateLimiter} allows a version.
+ * partitions have no earlier group in flight, no further load is known to be arriving, and the
+ * {@link VersionRateLimiter} allows a version.
  */
 public final class GroupCommitter implements LoadCommitter {
   /** A waiting group is looked at again this often, because delays change and deadlines pass. */
@@ -118,7 +119,8 @@ public final class GroupCommitter implements LoadCommitter {
               .limiter()
               .getGroupDelay(group.getPartitionIds(), arrivalNanos)
               .limitTo(arrivalNanos + maxDelayNanos);
-      long remainingNanos = delay.getNanosAfter(nowNanos);
+      long remainingNanos =
+          Math.max(delay.getNanosAfter(nowNanos), queue.getLingerNanos(group, nowNanos));
       if (remainingNanos > 0) {
         nextCheckDelay = Math.min(nextCheckDelay, remainingNanos);
       } else {

@@ -2,6 +2,7 @@ package io.yardmaster.ingest.group;
 
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.LoadResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,18 +17,29 @@ import java.util.stream.Stream;
 
 /**
  * The waiting groups of one table. A partition has at most one group between write and commit, and
- * its groups are dispatched in order. The loads that arrive meanwhile form the next group, without
- * any timer.
+ * its groups are dispatched in order. The loads that arrive meanwhile form the next group. Only a
+ * load that has seen concurrent arrivals makes a group wait for more.
  */
 final class TableQueue {
   /** Keeps a tablet's rows within a frame, and the encoding on the event loop short. */
   private static final long MAX_GROUP_BYTES = 4 << 20;
 
+  /** Longer than the gaps between the loads that a client sends at once. */
+  private static final long ARRIVAL_GAP_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** About the time of a write and a commit, which later loads would otherwise wait for. */
+  private static final long MAX_LINGER_NANOS = Duration.ofMillis(8).toNanos();
+
   private final List<LoadGroup> waitingGroups = new ArrayList<>();
   private final Set<Long> busyPartitionIds = new HashSet<>();
+  private long lastArrivalNanos;
+  private boolean expectsArrivals;
 
   /** Joins, and so merges, the waiting groups that accept the load. */
   void addLoad(QueuedLoad queued) {
+    lastArrivalNanos = queued.arrivalNanos();
+    expectsArrivals =
+        queued.load().hasConcurrentArrivals() || (expectsArrivals && hasWaitingGroups());
     List<LoadGroup> joinedGroups = new ArrayList<>(1);
     long byteCount = queued.load().rows().byteCount();
     for (LoadGroup group : waitingGroups) {
@@ -93,6 +105,15 @@ final class TableQueue {
       blockedIds.addAll(group.getPartitionIds());
     }
     return unblocked;
+  }
+
+  /** Returns how much longer {@code group} waits for loads that were sent with its own. */
+  long getLingerNanos(LoadGroup group, long nowNanos) {
+    return expectsArrivals
+        ? Math.min(
+            lastArrivalNanos + ARRIVAL_GAP_NANOS - nowNanos,
+            group.getFirstLoad().arrivalNanos() + MAX_LINGER_NANOS - nowNanos)
+        : 0;
   }
 
   void startGroup(LoadGroup group) {

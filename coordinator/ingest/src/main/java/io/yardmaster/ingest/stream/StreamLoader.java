@@ -1,6 +1,8 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
@@ -31,19 +33,38 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs Stream Loads. Thread-safe.
- *
- * @param defaultTimeZone applies without the header timezone
- */
-public record StreamLoader(
-    MetadataView metadata, LoadService loads, ExpressionBinder binder, ZoneId defaultTimeZone) {
+/** Runs Stream Loads. Thread-safe. */
+public final class StreamLoader {
   private static final Logger logger = LoggerFactory.getLogger(StreamLoader.class);
+
+  private record TableName(String database, String table) {
+    TableName(StreamLoadRequest request) {
+      this(request.database(), request.table());
+    }
+  }
+
+  private final MetadataView metadata;
+  private final LoadService loads;
+  private final ExpressionBinder binder;
+  private final ZoneId defaultTimeZone;
+
+  /** The table of each load that has arrived and is not parsed yet. */
+  private final Multiset<TableName> arrivals = ConcurrentHashMultiset.create();
+
+  /** {@code defaultTimeZone} applies without the header timezone. */
+  public StreamLoader(
+      MetadataView metadata, LoadService loads, ExpressionBinder binder, ZoneId defaultTimeZone) {
+    this.metadata = metadata;
+    this.loads = loads;
+    this.binder = binder;
+    this.defaultTimeZone = defaultTimeZone;
+  }
 
   /** Blocks until the body is read or the load has failed. The future never fails. */
   public CompletableFuture<StreamLoadReply> runLoad(StreamLoadRequest request) {
     Execution execution = new Execution(this, request);
     CompletableFuture<LoadResult> result;
+    arrivals.add(new TableName(request));
     try {
       result = execution.loadBody();
     } catch (IOException e) {
@@ -60,6 +81,8 @@ public record StreamLoader(
                   e));
     } catch (RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
+    } finally {
+      arrivals.remove(new TableName(request));
     }
     return result.handle(execution::createReply);
   }
@@ -121,6 +144,7 @@ public record StreamLoader(
                   readRows(options, mapping.getFields(), batcher, load.getMemory());
                   batcher.finishRows();
                   readMillis = stopwatch.elapsed().toMillis() - beginMillis;
+                  load.setConcurrentArrivals(loader.arrivals.count(new TableName(request)) > 1);
                   return load.commit();
                 });
       }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineNanos the event loop's time by which the commit must be decided
  * @param newKeyTime CURRENT_TIMESTAMP of a partial update whose keys must be looked up; else null
+ * @param hasConcurrentArrivals whether its coordinator was receiving other loads of the table
  */
 public record BufferedLoad(
     WriteSchema schema,
@@ -17,7 +18,8 @@ public record BufferedLoad(
     LoadLabel label,
     CommitOptions options,
     long deadlineNanos,
-    @Nullable LocalDateTime newKeyTime) {
+    @Nullable LocalDateTime newKeyTime,
+    boolean hasConcurrentArrivals) {
   public Set<Long> getPartitionIds() {
     return rows.batches().keySet();
   }

@@ -50,7 +50,8 @@ public final class JournaledRowsCodec {
             .build(),
         CommitOptions.UNCONDITIONAL,
         deadlineNanos,
-        /* newKeyTime= */ null);
+        /* newKeyTime= */ null,
+        /* hasConcurrentArrivals= */ false);
   }
 
   private static JournaledRows parseRows(UnfinishedTransaction precommit) {
