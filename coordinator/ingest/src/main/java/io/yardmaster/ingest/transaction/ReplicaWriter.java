@@ -257,6 +257,19 @@ final class ReplicaWriter {
         }
       }
     }
+    sendRequests();
+  }
+
+  /** The commit waits only for majorities, so their requests go first. */
+  private void sendRequests() {
+    for (TabletWrite tablet : tablets) {
+      for (ReplicaWrite replica : tablet.listFirstMajority()) {
+        NodeWriter node = nodes.get(replica.nodeId);
+        if (node != null) {
+          node.sendItems();
+        }
+      }
+    }
     nodes.values().forEach(NodeWriter::sendItems);
   }
 

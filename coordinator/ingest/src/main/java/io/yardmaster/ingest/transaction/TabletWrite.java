@@ -93,6 +93,11 @@ final class TabletWrite {
     return replicas;
   }
 
+  /** Returns as few replicas as form a majority while all of them vote. */
+  List<ReplicaWrite> listFirstMajority() {
+    return replicas.subList(0, Math.min(replicas.size(), layout.getMajority(bucket)));
+  }
+
   long getRowCount() {
     return rowCount;
   }

@@ -9,6 +9,7 @@ import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.Publication.Phase;
 import io.yardmaster.metadata.Replica;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
@@ -113,13 +114,9 @@ public final class Publisher {
           }
         });
     if (needsAcknowledgments || !isOverdue) {
-      publication.forEachUnconfirmedReplica(
-          (partition, _, slot) -> {
-            long nodeId = partition.layout().getNodeId(slot);
-            if (nodes.isAlive(nodeId)) {
-              sender.sendPublishRequest(nodeId, publication);
-            }
-          });
+      // Visibility waits only for majorities, so their requests go first.
+      sendRequests(publication, /* majorityOnly= */ true);
+      sendRequests(publication, /* majorityOnly= */ false);
     }
     // Without partitions, or after their purge, no reply would trigger this.
     proposeIfReady(publication);
@@ -128,6 +125,17 @@ public final class Publisher {
           BACKOFF.getDelay(retryCount),
           () -> sendToUnconfirmedReplicas(publication, retryCount + 1));
     }
+  }
+
+  private void sendRequests(Publication publication, boolean majorityOnly) {
+    publication.forEachUnconfirmedReplica(
+        (partition, bucket, slot) -> {
+          TabletLayout layout = partition.layout();
+          boolean isInMajority = slot - layout.getFirstSlot(bucket) < layout.getMajority(bucket);
+          if ((isInMajority || !majorityOnly) && nodes.isAlive(layout.getNodeId(slot))) {
+            sender.sendPublishRequest(layout.getNodeId(slot), publication);
+          }
+        });
   }
 
   private void handleReply(long nodeId, List<Publication> publications, Reply reply) {
