@@ -45,6 +45,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
   /** Whether calls between coordinators run but time out at the caller. */
   boolean losesPeerReplies;
 
+  boolean hasConcurrentArrivals;
   Duration loadTimeout = Duration.ofMinutes(10);
 
   final List<ClusterContext> contexts = new ArrayList<>();
@@ -102,6 +103,7 @@ final class FakeCluster implements ClusterHealth, PeerClient {
               days.length,
               Vector.wrap(Types.BIGINT, days),
               Vector.of(Types.BIGINT, id).repeat(0, days.length)));
+      load.setConcurrentArrivals(hasConcurrentArrivals);
       return load.commit();
     }
   }

@@ -47,6 +47,31 @@ class LoadServiceTest {
         .containsExactlyInAnyOrder(1L, 0L, 0L, 0L);
   }
 
+  @Test
+  void loadsThatAreSentAtOnceShareOneTransaction() {
+    assertThat(countLabelsOfConcurrentLoads(5)).containsExactly(5);
+  }
+
+  @Test
+  void continuousArrivalsDelayGroupByBoundedTime() {
+    assertThat(countLabelsOfConcurrentLoads(100)).hasSizeGreaterThan(5);
+  }
+
+  /** Sends a load every 0.5 ms, and returns the label count of each commit. */
+  private static List<Integer> countLabelsOfConcurrentLoads(int loadCount) {
+    FakeCluster single = new FakeCluster(1, 3);
+    Table target = single.master.createTable(1, 1, single.random);
+    single.hasConcurrentArrivals = true;
+    IntStream.range(0, loadCount)
+        .forEach(
+            index ->
+                single.loop.schedule(
+                    Duration.ofNanos(500_000L * index),
+                    () -> single.submitLoad(0, target, "load" + index, index, 0)));
+    single.loop.advanceMillis(100);
+    return single.master.acceptedCommits.stream().map(Commit::getLabelsCount).toList();
+  }
+
   /** The fake cluster has feature level 1, at which a peer reports no phases. */
   @Test
   void attributesAllOfALoadsTimeToPhases() {

@@ -167,6 +167,7 @@ record LoadClient(
           .orElseGet(
               () -> {
                 load.appendRows(createRows(request.table(), attempt));
+                load.setConcurrentArrivals(request.label().hashCode() % 2 == 0);
                 return load.commit();
               });
     }
