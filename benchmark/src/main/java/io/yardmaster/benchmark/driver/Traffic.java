@@ -135,7 +135,8 @@ public final class Traffic {
               seeds.split(),
               stopSignal,
               backgroundRequests);
-      generators.add(CompletableFuture.runAsync(reader, Thread::startVirtualThread));
+      // On virtual threads, they would occupy the carriers of the measured connections.
+      startGenerator("background-reader", reader);
     }
   }
 
