@@ -17,11 +17,14 @@ import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the replicas of journaled partitions, and journals that a partition can take loads once
@@ -30,6 +33,12 @@ import java.util.stream.IntStream;
 public final class ReplicaCreator {
   /** How long a round waits for its slowest node once the majorities exist. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** A round occupies the master's loop for a few milliseconds, and the nodes for little longer. */
+  private static final int TARGET_REPLICAS_PER_ROUND = 8_192;
+
+  /** Bounds the delay that an unresponsive node causes in each round. */
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(100);
 
   private final Term term;
   private final RepairScheduler repairs;
@@ -44,27 +53,47 @@ public final class ReplicaCreator {
 
   /** Idempotent: skips partitions that are created, purged or already in progress. */
   void createReplicas(List<Long> partitionIds) {
-    Map<Long, List<Partition>> partitionsByTable = new TreeMap<>();
+    Map<Long, Queue<Long>> partitionIdsByTable = new TreeMap<>();
     for (long partitionId : partitionIds) {
       Partition partition = term.getImage().partitions().get(partitionId);
       if (partition != null && !partition.created() && partitionIdsInProgress.add(partitionId)) {
-        partitionsByTable
-            .computeIfAbsent(partition.tableId(), _ -> new ArrayList<>())
-            .add(partition);
+        partitionIdsByTable
+            .computeIfAbsent(partition.tableId(), _ -> new ArrayDeque<>())
+            .add(partitionId);
       }
     }
-    partitionsByTable.values().forEach(partitions -> new Round(partitions).sendCreateRequests());
+    partitionIdsByTable.values().forEach(this::startNextRound);
+  }
+
+  private void startNextRound(Queue<Long> remainingPartitionIds) {
+    List<Partition> partitions = new ArrayList<>();
+    int replicaCount = 0;
+    while (replicaCount < TARGET_REPLICAS_PER_ROUND && !remainingPartitionIds.isEmpty()) {
+      long partitionId = remainingPartitionIds.remove();
+      Partition partition = term.getImage().partitions().get(partitionId);
+      if (partition == null) {
+        partitionIdsInProgress.remove(partitionId);
+      } else {
+        partitions.add(partition);
+        replicaCount += partition.layout().getSlotCount();
+      }
+    }
+    if (!partitions.isEmpty()) {
+      new Round(partitions, remainingPartitionIds).sendCreateRequests();
+    }
   }
 
   /** One attempt to create partitions of one table. */
   private final class Round {
     private final List<Partition> partitions;
+    private @Nullable Queue<Long> remainingPartitionIds;
     private final LongSet createdReplicaIds = new LongOpenHashSet();
     private int pendingCount;
     private boolean finished;
 
-    Round(List<Partition> partitions) {
+    Round(List<Partition> partitions, Queue<Long> remainingPartitionIds) {
       this.partitions = partitions;
+      this.remainingPartitionIds = remainingPartitionIds;
     }
 
     void sendCreateRequests() {
@@ -83,6 +112,14 @@ public final class ReplicaCreator {
       replicasByNode.forEach(
           (nodeId, replicas) -> nodeCommands.createReplicas(nodeId, replicas, this::handleReply));
       term.schedule(CHECK_INTERVAL, this::finishIfMajoritiesExist);
+      term.schedule(MAX_ROUND_INTERVAL, this::startSuccessor);
+    }
+
+    private void startSuccessor() {
+      if (remainingPartitionIds != null) {
+        startNextRound(remainingPartitionIds);
+        remainingPartitionIds = null;
+      }
     }
 
     private void handleReply(Reply reply) {
@@ -109,6 +146,7 @@ public final class ReplicaCreator {
 
     private void finish() {
       finished = true;
+      startSuccessor();
       List<Partition> created = partitions.stream().filter(this::hasMajorities).toList();
       if (created.isEmpty()) {
         retryLater();

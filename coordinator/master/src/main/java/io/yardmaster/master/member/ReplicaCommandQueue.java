@@ -43,6 +43,15 @@ final class ReplicaCommandQueue {
       setBody.accept(request, batch);
     }
 
+    /** {@code reply.mergeFrom} would copy all earlier results for each batch. */
+    void addResults(Reply batchReply) {
+      if (batchReply.hasCreateReplicas()) {
+        reply.getCreateReplicasBuilder().mergeFrom(batchReply.getCreateReplicas());
+      } else if (batchReply.hasDropReplicas()) {
+        reply.getDropReplicasBuilder().mergeFrom(batchReply.getDropReplicas());
+      }
+    }
+
     void complete(Reply lastReply) {
       callback.accept(
           reply
@@ -85,7 +94,7 @@ final class ReplicaCommandQueue {
 
   private void handleReply(PendingCommand<?> command, Reply reply) {
     batchesInFlight--;
-    command.reply().mergeFrom(reply);
+    command.addResults(reply);
     if (reply.getStatus() != Status.OK) {
       // The waiting commands would time out one after the other. Their callers retry.
       List<PendingCommand<?>> waitingCommands = List.copyOf(commands);
