@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -60,6 +61,10 @@ public final class RequestControl {
     if (CURRENT.isBound()) {
       CURRENT.get().checkRunning();
     }
+  }
+
+  public static Optional<RequestControl> findCurrent() {
+    return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
   }
 
   /**

@@ -27,6 +27,7 @@ import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,7 +53,8 @@ public final class CachedStage {
     /**
      * Returns true if the stage's consumer took its result from these states, and needs no rows.
      */
-    boolean tryConsumeStates(List<ViewLookup> lookups, List<List<ViewState>> states);
+    boolean tryConsumeStates(
+        List<ViewLookup> lookups, List<List<ViewState>> states, WorkingMemory memory);
   }
 
   /** The second attempt builds the entries that a gap or an exhausted state has dropped. */
@@ -67,6 +69,7 @@ public final class CachedStage {
   private final List<PartitionRead> partitions = new ArrayList<>();
   private final List<Batch> answers = new ArrayList<>();
   private long answerBytes;
+  private long workingBytes;
   private @Nullable PartitionScan previousScan;
   private List<List<EntryDefinition>> previousFragment = List.of();
 
@@ -215,9 +218,12 @@ public final class CachedStage {
     List<List<ViewState>> states = Lists.transform(partitions, PartitionRead::getViewStates);
     LogicalPlan.Aggregate merge = stageViews.getDistinctMerge();
     if (merge == null) {
-      return !stageViews.hasUpperOperators() && caller.tryConsumeStates(lookups, states);
+      return !stageViews.hasUpperOperators()
+          && computeWithMemory(working -> caller.tryConsumeStates(lookups, states, working));
     }
-    Batch rows = StateAggregator.tryMerge(merge, lookups, states);
+    Batch rows =
+        this.<@Nullable Batch>computeWithMemory(
+            working -> StateAggregator.tryMerge(merge, lookups, states, working));
     if (rows != null) {
       reserveRows(rows);
       parts.add(
@@ -236,9 +242,12 @@ public final class CachedStage {
     Batch rows =
         hits.size() < 2
             ? null
-            : StateAggregator.tryCombineAnswers(
-                Lists.transform(hits, PartitionRead::getLookup),
-                Lists.transform(hits, PartitionRead::getViewStates));
+            : this.<@Nullable Batch>computeWithMemory(
+                working ->
+                    StateAggregator.tryCombineAnswers(
+                        Lists.transform(hits, PartitionRead::getLookup),
+                        Lists.transform(hits, PartitionRead::getViewStates),
+                        working));
     if (rows == null) {
       hits.forEach(this::computeAnswer);
     } else {
@@ -254,7 +263,9 @@ public final class CachedStage {
     }
     Answer answer;
     try {
-      answer = partition.getLookup().computeAnswer(partition.getViewStates());
+      answer =
+          computeWithMemory(
+              working -> partition.getLookup().computeAnswer(partition.getViewStates(), working));
     } catch (EngineException _) {
       answer = new Answer.Unavailable(); // Only the query's own scan decides whether it fails.
     }
@@ -265,6 +276,20 @@ public final class CachedStage {
         newViews.forEach(view -> reader.replaceView(view, partition.tablets));
         partition.discardRead();
       }
+    }
+  }
+
+  private <T extends @Nullable Object> T computeWithMemory(Function<WorkingMemory, T> computation) {
+    try {
+      return computation.apply(
+          byteCount -> {
+            workingBytes += byteCount;
+            memory.resize(answerBytes + workingBytes);
+            resources.checkCanContinue();
+          });
+    } finally {
+      workingBytes = 0;
+      memory.resize(answerBytes);
     }
   }
 

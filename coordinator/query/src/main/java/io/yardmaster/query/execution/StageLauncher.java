@@ -20,6 +20,7 @@ import io.yardmaster.query.view.StageViews;
 import io.yardmaster.resultcache.store.CacheReader;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -115,8 +116,9 @@ final class StageLauncher {
       }
 
       @Override
-      public boolean tryConsumeStates(List<ViewLookup> lookups, List<List<ViewState>> states) {
-        return stateMerge != null && stateMerge.tryMergeStates(lookups, states);
+      public boolean tryConsumeStates(
+          List<ViewLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {
+        return stateMerge != null && stateMerge.tryMergeStates(lookups, states, memory);
       }
     };
   }

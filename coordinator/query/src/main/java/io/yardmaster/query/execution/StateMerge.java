@@ -7,6 +7,7 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,8 +26,9 @@ final class StateMerge {
   }
 
   /** Called while the stage opens, with the states of all its partitions. */
-  boolean tryMergeStates(List<ViewLookup> lookups, List<List<ViewState>> states) {
-    Batch rows = StateAggregator.tryMerge(merge, lookups, states);
+  boolean tryMergeStates(
+      List<ViewLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {
+    Batch rows = StateAggregator.tryMerge(merge, lookups, states, memory);
     if (rows != null) {
       result = Stream.of(rows).filter(batch -> batch.getRowCount() > 0).iterator();
     }

@@ -6,6 +6,7 @@ import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
 import static io.yardmaster.query.testing.TestWarehouse.DAY;
 import static io.yardmaster.query.testing.TestWarehouse.HUB;
+import static io.yardmaster.query.testing.TestWarehouse.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +83,22 @@ class ResultCacheTest {
     warehouse.loadRandomRows(events, 1, random);
 
     assertThat(runRepeatedly(unmaintainedPlan, 2)).containsExactly(BUCKET_COUNT, 0);
+  }
+
+  @Test
+  void scansIfTheAnswerFromEntriesExceedsTheMemoryOfTheQuery() {
+    warehouse.loadRandomRows(events, 20_000, random);
+    LogicalPlan plan = sumWeights(scanTable(events, compareColumn(ID, "not_equal", 1)), HUB);
+    makePartitionsLarge();
+    assertThat(runRepeatedly(plan, 3)).endsWith(0);
+    QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), true, 200_000);
+
+    List<String> rows =
+        fixture.awaitRows(
+            fixture.startReader(fixture.executor.execute(plan, warehouse.getImage(), options)));
+
+    assertThat(rows).isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+    assertThat(fixture.nodes.takeScannedTabletCount()).isEqualTo(TABLET_COUNT);
   }
 
   @Test

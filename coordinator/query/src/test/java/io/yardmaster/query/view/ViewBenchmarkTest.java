@@ -23,6 +23,7 @@ import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.StateAggregator;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Instant;
@@ -170,7 +171,8 @@ class ViewBenchmarkTest {
       return measureRepetitions(
           _ ->
               requireNonNull(
-                  StateAggregator.tryMerge(merge, Collections.nCopies(7, lookup), week)));
+                  StateAggregator.tryMerge(
+                      merge, Collections.nCopies(7, lookup), week, WorkingMemory.UNLIMITED)));
     }
     LocalOperatorFactory operators = new LocalOperatorFactory(BuiltInFunctions.COMPILER, () -> {});
     MemoryPool memory = new MemoryPool("limit", Long.MAX_VALUE);
@@ -198,7 +200,7 @@ class ViewBenchmarkTest {
   }
 
   private static Batch computeRows(ViewLookup lookup, List<ViewState> states) {
-    return ((Answer.Rows) lookup.computeAnswer(states)).rows();
+    return ((Answer.Rows) lookup.computeAnswer(states, WorkingMemory.UNLIMITED)).rows();
   }
 
   private static ViewLookup deriveLookup(PhysicalPlan plan) {

@@ -37,6 +37,7 @@ import io.yardmaster.resultcache.view.ViewBuilder;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -111,7 +112,9 @@ final class ViewFixture {
     List<Integer> columns =
         Lists.transform(state.getDefinition().getInputColumns(), Column::getColumnId);
     return state.advance(
-        List.of(removedRows.selectColumns(columns)), List.of(addedRows.selectColumns(columns)));
+        List.of(removedRows.selectColumns(columns)),
+        List.of(addedRows.selectColumns(columns)),
+        new MemoryPool("test", Long.MAX_VALUE));
   }
 
   /** Runs the compactions that are due, and returns what substitutes their results. */
@@ -229,8 +232,10 @@ final class ViewFixture {
     List<List<ViewState>> partitionStates = Lists.transform(partitions, AnsweredLookup::states);
     List<String> expected = mergeAnswers(merge, Lists.transform(partitions, AnsweredLookup::rows));
 
-    Batch merged = StateAggregator.tryMerge(merge, lookups, partitionStates);
-    Batch combined = StateAggregator.tryCombineAnswers(lookups, partitionStates);
+    Batch merged =
+        StateAggregator.tryMerge(merge, lookups, partitionStates, WorkingMemory.UNLIMITED);
+    Batch combined =
+        StateAggregator.tryCombineAnswers(lookups, partitionStates, WorkingMemory.UNLIMITED);
 
     if (merged != null) {
       assertThat(Plans.readSortedRows(wrapRows(merge.types(), merged)::readBatch))
@@ -273,14 +278,14 @@ final class ViewFixture {
 
   private Batch computeRows(List<ViewLookup> candidates) {
     for (ViewLookup lookup : candidates) {
-      Answer answer = lookup.computeAnswer(findStates(lookup));
+      Answer answer = lookup.computeAnswer(findStates(lookup), WorkingMemory.UNLIMITED);
       Set<HashCode> rebuiltViews = new HashSet<>();
       while (answer instanceof Answer.Rebuild(List<ViewDefinition> views)) {
         assertThat(rebuiltViews.addAll(Lists.transform(views, ViewDefinition::getFingerprint)))
             .as("first rebuild of a view")
             .isTrue();
         views.forEach(this::scanView);
-        answer = lookup.computeAnswer(findStates(lookup));
+        answer = lookup.computeAnswer(findStates(lookup), WorkingMemory.UNLIMITED);
       }
       if (answer instanceof Answer.Rows(Batch rows)) {
         return rows;

@@ -1,5 +1,6 @@
 package io.yardmaster.resultcache.delta;
 
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.KeyTable;
@@ -20,6 +21,9 @@ final class KeyImages {
   /** The image of a key without a row. */
   static final int NO_ROW = -1;
 
+  /** An image is also in the deltas that add and remove it. */
+  private static final long COPIES_PER_IMAGE = 3;
+
   /** Returns the image of a key after the written {@code row}. */
   private interface Transition {
     int getNextImage(int keyId, int row);
@@ -30,17 +34,23 @@ final class KeyImages {
   private final List<Column> columns;
   private final List<VisibleWrite.Rows> writes;
   private final KeyTable keys;
+  private final Reservation memory;
 
   /** Every state that a key has had. An image is an index into these rows. */
   private final BatchBuilder images;
 
-  KeyImages(Table table, List<Column> readerColumns, List<VisibleWrite.Rows> writes) {
+  /** {@code memory} grows with the images, which can be much wider than the written rows. */
+  KeyImages(
+      Table table, List<Column> readerColumns, List<VisibleWrite.Rows> writes, Reservation memory) {
+    this.memory = memory;
     this.table = table;
     this.writes = writes;
     keyColumns = table.getKeyColumns();
     columns = ColumnRows.mergeColumns(keyColumns, readerColumns);
     keys = new KeyTable(ColumnRows.getTypes(keyColumns));
     writes.forEach(write -> keys.addKeys(write.rows().selectColumns(keyColumns)));
+    long rowCount = writes.stream().mapToLong(write -> write.rows().batch().getRowCount()).sum();
+    memory.growTo(COPIES_PER_IMAGE * Long.BYTES * columns.size() * rowCount);
     images = new BatchBuilder(ColumnRows.getTypes(columns), 2 * keys.size());
   }
 
@@ -97,6 +107,7 @@ final class KeyImages {
       int keyId = keyIds[row];
       beforeImagesByKeyId.putIfAbsent(keyId, imagesByKeyId[keyId]);
       imagesByKeyId[keyId] = transition.getNextImage(keyId, row);
+      memory.growTo(COPIES_PER_IMAGE * images.getRetainedBytes());
     }
     return StoredDelta.ofImages(
         write.change(),

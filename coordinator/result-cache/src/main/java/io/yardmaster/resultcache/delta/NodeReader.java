@@ -66,28 +66,31 @@ final class NodeReader {
   CompletableFuture<List<StoredDelta>> readUpserts(
       Table table, List<VisibleWrite.Rows> writes, ReadHints hints) {
     long writtenBytes = writes.stream().mapToLong(write -> write.rows().getRetainedBytes()).sum();
-    return context.runWithMemory(
-        writtenBytes,
-        () -> {
-          KeyImages images = new KeyImages(table, hints.getColumns(), writes);
-          Partition before = writes.getFirst().change().before();
-          KeySeekPlan plan =
-              new KeySeekPlan(
-                  table,
-                  before.layout().getBucketCount(),
-                  before.rowCount(),
-                  images.getColumns(),
-                  images.getKeys(),
-                  hints.getMinPrefixLength());
-          CompletableFuture<Batch> beforeRows = readKeys(before, plan, hints);
-          Executor executor = context.getRowExecutor(writtenBytes);
-          return RowFolder.canFold(table)
-              ? beforeRows.thenApplyAsync(images::foldWrites, executor)
-              : beforeRows.thenCombineAsync(
-                  readKeys(writes.getLast().change().after(), plan, hints),
-                  images::matchImages,
-                  executor);
-        });
+    Reservation imageMemory = new Reservation(context.memory());
+    return context
+        .runWithMemory(
+            writtenBytes,
+            () -> {
+              KeyImages images = new KeyImages(table, hints.getColumns(), writes, imageMemory);
+              Partition before = writes.getFirst().change().before();
+              KeySeekPlan plan =
+                  new KeySeekPlan(
+                      table,
+                      before.layout().getBucketCount(),
+                      before.rowCount(),
+                      images.getColumns(),
+                      images.getKeys(),
+                      hints.getMinPrefixLength());
+              CompletableFuture<Batch> beforeRows = readKeys(before, plan, hints);
+              Executor executor = context.getRowExecutor(writtenBytes);
+              return RowFolder.canFold(table)
+                  ? beforeRows.thenApplyAsync(images::foldWrites, executor)
+                  : beforeRows.thenCombineAsync(
+                      readKeys(writes.getLast().change().after(), plan, hints),
+                      images::matchImages,
+                      executor);
+            })
+        .whenComplete((_, _) -> imageMemory.release());
   }
 
   private CompletableFuture<Batch> readKeys(

@@ -26,7 +26,19 @@ public final class SortedRun {
   /** The object, its sort order and its lists. */
   private static final int OVERHEAD_BYTES = 160;
 
+  /** The hash table's entry and the sort's indexes. */
+  private static final int WORKING_BYTES_PER_ROW = 48;
+
+  /** An accumulator or a dictionary's hash table, with its growth slack, and the merged vector. */
+  private static final int WORKING_BYTES_PER_VALUE = 32;
+
+  private static final int WORKING_COPIES_PER_STRING = 3;
+
   private final int rowCount;
+
+  /** The length of the strings of all rows, which the dictionaries store only once. */
+  private final long stringBytes;
+
   private final int[] sortOrder;
   private final List<KeyColumn> keys;
   private final List<StoredColumn> values;
@@ -35,8 +47,13 @@ public final class SortedRun {
   private final PackedLongs firstKeyEnds;
 
   private SortedRun(
-      int rowCount, int[] sortOrder, List<KeyColumn> keys, List<StoredColumn> values) {
+      int rowCount,
+      long stringBytes,
+      int[] sortOrder,
+      List<KeyColumn> keys,
+      List<StoredColumn> values) {
     this.rowCount = rowCount;
+    this.stringBytes = stringBytes;
     this.sortOrder = sortOrder;
     this.keys = List.copyOf(keys);
     this.values = List.copyOf(values);
@@ -73,6 +90,9 @@ public final class SortedRun {
     }
     return new SortedRun(
         rows.getRowCount(),
+        IntStream.range(0, rows.getColumnCount())
+            .mapToLong(column -> rows.getColumn(column).sumStringLengths())
+            .sum(),
         sortKeys.stream().mapToInt(PlanNode.Sort.Key::getColumn).toArray(),
         keys,
         values);
@@ -89,6 +109,7 @@ public final class SortedRun {
   /** Reads what {@link #writeTo} wrote for columns of {@code types}. */
   public static SortedRun readFrom(ByteBuffer input, List<DataType> types) {
     int rowCount = input.getInt();
+    long stringBytes = input.getLong();
     int[] sortOrder = new int[input.getInt()];
     Arrays.setAll(sortOrder, _ -> input.getInt());
     List<KeyColumn> keys = new ArrayList<>();
@@ -100,11 +121,12 @@ public final class SortedRun {
         values.add(StoredColumn.readFrom(input, type));
       }
     }
-    return new SortedRun(rowCount, sortOrder, keys, values);
+    return new SortedRun(rowCount, stringBytes, sortOrder, keys, values);
   }
 
   public void writeTo(ByteArrayDataOutput output) {
     output.writeInt(rowCount);
+    output.writeLong(stringBytes);
     output.writeInt(sortOrder.length);
     Arrays.stream(sortOrder).forEach(output::writeInt);
     keys.forEach(key -> key.writeTo(output));
@@ -190,6 +212,16 @@ public final class SortedRun {
                         Batch.createRowRange(
                             0, Math.ceilDiv(run.rowCount, Batch.TARGET_ROW_COUNT))),
                     run::readBatch)));
+  }
+
+  /**
+   * Returns about the peak memory for decoding and merging {@code selectedRowCount} of the rows.
+   */
+  public long estimateWorkingBytes(int selectedRowCount) {
+    return selectedRowCount
+        * (WORKING_BYTES_PER_ROW
+            + (long) WORKING_BYTES_PER_VALUE * (keys.size() + values.size())
+            + WORKING_COPIES_PER_STRING * stringBytes / rowCount);
   }
 
   public long getRetainedBytes() {

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.admission.Reservation;
-import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.protocol.Column;
@@ -22,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -327,12 +325,7 @@ final class CacheEntry {
     ViewState next = null;
     try {
       if (deltas.isPresent()) {
-        next =
-            state
-                .getViewState()
-                .advance(
-                    listBatches(deltas.get(), Delta::removed),
-                    listBatches(deltas.get(), Delta::added));
+        next = services.advancer().advanceState(state.getViewState(), deltas.get());
       }
     } catch (RuntimeException e) {
       // An evaluation error may concern rows that the query excludes, so its own scan decides.
@@ -341,10 +334,6 @@ final class CacheEntry {
     }
     (next == null ? services.metrics().failedAdvances : services.metrics().advances).increment();
     return next == null ? null : new EntryState.Maintained(next);
-  }
-
-  private static List<Batch> listBatches(List<Delta> deltas, Function<Delta, Batch> selector) {
-    return deltas.stream().map(selector).filter(rows -> rows.getRowCount() > 0).toList();
   }
 
   /** Completes the future outside the lock, because its dependent actions run on this thread. */

@@ -17,5 +17,6 @@ record EntryServices(
     Budget memory,
     Budget mergeMemory,
     DeltaSource deltas,
+    StateAdvancer advancer,
     Executor executor,
     CacheMetrics metrics) {}

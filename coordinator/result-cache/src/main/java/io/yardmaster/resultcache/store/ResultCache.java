@@ -46,6 +46,7 @@ public final class ResultCache {
             admission.getMemory(MemoryShare.RESULT_CACHE),
             admission.getMemory(MemoryShare.CACHE_MERGES),
             environment.deltas(),
+            new StateAdvancer(admission),
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);

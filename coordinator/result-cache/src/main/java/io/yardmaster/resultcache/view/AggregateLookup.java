@@ -9,6 +9,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.resultcache.run.RowRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -74,8 +75,8 @@ final class AggregateLookup implements ViewLookup {
   }
 
   @Override
-  public Answer computeAnswer(List<ViewState> states) {
-    return computeRollup(List.of(this), List.of(states), groups.size());
+  public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
+    return computeRollup(List.of(this), List.of(states), groups.size(), memory);
   }
 
   int getGroupCount() {
@@ -106,7 +107,10 @@ final class AggregateLookup implements ViewLookup {
    * @param lookups for each partition, a lookup from the same {@link ViewPlanner} as this one
    */
   Answer computeRollup(
-      List<AggregateLookup> lookups, List<List<ViewState>> states, int groupCount) {
+      List<AggregateLookup> lookups,
+      List<List<ViewState>> states,
+      int groupCount,
+      WorkingMemory memory) {
     List<RunSelection> selections = new ArrayList<>();
     long rangeCount = 0;
     for (int partition = 0; partition < lookups.size(); partition++) {
@@ -120,7 +124,7 @@ final class AggregateLookup implements ViewLookup {
         rangeCount += selection.ranges().size();
       }
     }
-    Batch rows = mergeMeasures(selections, groupCount);
+    Batch rows = mergeMeasures(selections, groupCount, memory);
     Batch groupRows = rows.selectColumns(RowLayout.listIndexes(0, groupCount));
     Map<Measure, Vector> extremumResults = new HashMap<>();
     List<ViewDefinition> rebuilds = new ArrayList<>();
@@ -130,7 +134,7 @@ final class AggregateLookup implements ViewLookup {
         reads.addAll(lookups.get(partition).listExtremumReads(index, states.get(partition)));
       }
       ExtremumLookup extremum = extrema.get(index);
-      Map<Measure, Vector> results = extremum.computeResults(reads, groupRows);
+      Map<Measure, Vector> results = extremum.computeResults(reads, groupRows, memory);
       if (results == null) {
         rebuilds.addAll(extremum.getReader().listRebuilds(Lists.transform(reads, ViewRead::state)));
       } else {
@@ -162,8 +166,10 @@ final class AggregateLookup implements ViewLookup {
   }
 
   /** Returns the groups that have rows, with their measures. Without groups, returns one row. */
-  private Batch mergeMeasures(List<RunSelection> selections, int groupCount) {
+  private Batch mergeMeasures(List<RunSelection> selections, int groupCount, WorkingMemory memory) {
     if (!groups.isEmpty() && selections.size() == 1 && selections.getFirst().hasUniqueGroups()) {
+      memory.reserveBytes(
+          (long) Long.BYTES * layout.types().size() * selections.getFirst().ranges().getRowCount());
       return selections.getFirst().readRows();
     }
     RowLayout rollup =
@@ -173,8 +179,13 @@ final class AggregateLookup implements ViewLookup {
     if (!groups.isEmpty() && selections.isEmpty()) {
       return new BatchBuilder(rollup.types()).build();
     }
+    boolean sumsRanges =
+        !selections.isEmpty() && layout.isInvertible() && RunSelection.areSummable(selections);
+    memory.reserveBytes(
+        RunSelection.estimateWorkingBytes(
+            selections, sumsRanges ? RowRanges::size : RowRanges::getRowCount));
     Batch merged =
-        !selections.isEmpty() && layout.isInvertible() && RunSelection.areSummable(selections)
+        sumsRanges
             ? RunSelection.sumGroups(selections, rollup)
             : rollup.mergeRows(Lists.transform(selections, RunSelection::readRows));
     Vector rowCounts = merged.getColumn(groupCount);

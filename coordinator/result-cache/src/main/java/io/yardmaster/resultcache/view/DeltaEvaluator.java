@@ -19,7 +19,6 @@ import java.util.List;
 
 /** Runs a plan on the coordinator, with changed rows as the result of its scan. */
 final class DeltaEvaluator implements SourceFactory {
-  private static final long MAX_MEMORY_BYTES = 64 << 20;
 
   private final List<Batch> changedRows;
 
@@ -27,7 +26,8 @@ final class DeltaEvaluator implements SourceFactory {
     this.changedRows = changedRows;
   }
 
-  static List<Batch> evaluatePlan(List<PlanNode> nodes, List<Batch> changedRows) {
+  static List<Batch> evaluatePlan(
+      List<PlanNode> nodes, List<Batch> changedRows, MemoryPool memory) {
     List<Batch> results = new ArrayList<>();
     if (Iterables.all(changedRows, batch -> batch.getRowCount() == 0)) {
       return results;
@@ -36,7 +36,7 @@ final class DeltaEvaluator implements SourceFactory {
         new ExecutionContext(
             InterruptibleFunctions.COMPILER,
             new DeltaEvaluator(changedRows),
-            new MemoryPool("maxDeltaMemoryBytes", MAX_MEMORY_BYTES),
+            memory,
             RequestControl::checkCurrent,
             () -> 0);
     try (Operator plan =

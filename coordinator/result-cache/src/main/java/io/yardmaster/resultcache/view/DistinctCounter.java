@@ -54,8 +54,8 @@ final class DistinctCounter {
   }
 
   /** Returns how many values of the group expression at {@code groupIndex} each group has. */
-  Vector countValues(int groupIndex, DataType type) {
-    ValueMultiset values = new ValueMultiset(selections, groupIndex, type);
+  Vector countValues(int groupIndex, DataType type, WorkingMemory memory) {
+    ValueMultiset values = new ValueMultiset(selections, groupIndex, type, memory);
     long[] distinctCounts = new long[segmentsByGroup.size()];
     for (int group = 0; group < distinctCounts.length; group++) {
       RequestControl.checkCurrent();

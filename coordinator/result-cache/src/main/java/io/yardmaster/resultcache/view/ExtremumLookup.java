@@ -55,9 +55,11 @@ final class ExtremumLookup {
    * Returns the result of each call for each row of the distinct {@code groups}, or null if the
    * reserve of a group is used up.
    */
-  @Nullable Map<Measure, Vector> computeResults(List<ViewRead> reads, Batch groups) {
+  @Nullable Map<Measure, Vector> computeResults(
+      List<ViewRead> reads, Batch groups, WorkingMemory memory) {
     Batch bestRows =
-        reader.selectRows(reads, groups.getColumnCount(), rows -> selectBestRows(rows, groups));
+        reader.selectRows(
+            reads, groups.getColumnCount(), memory, rows -> selectBestRows(rows, groups));
     return bestRows == null
         ? null
         : Maps.toMap(

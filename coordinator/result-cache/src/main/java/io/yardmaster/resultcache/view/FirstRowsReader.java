@@ -66,7 +66,10 @@ final class FirstRowsReader {
    *     columns and {@link Truncation#MEASURES}; returns null if it needs a row after a cutoff
    */
   @Nullable Batch selectRows(
-      List<ViewRead> reads, int groupCount, Function<Batch, @Nullable Batch> selection) {
+      List<ViewRead> reads,
+      int groupCount,
+      WorkingMemory memory,
+      Function<Batch, @Nullable Batch> selection) {
     RowLayout layout =
         RowLayout.create(
             Expressions.concatLists(groups.subList(0, groupCount), rowColumns),
@@ -76,7 +79,7 @@ final class FirstRowsReader {
       boolean hasUnreadRows = false;
       for (ViewRead read : reads) {
         for (SortedRun run : read.state().getRuns()) {
-          hasUnreadRows |= readPrefixes(read.reader(), run, groupCount, depth, prefixes);
+          hasUnreadRows |= readPrefixes(read.reader(), run, groupCount, depth, memory, prefixes);
         }
       }
       Batch selected = selection.apply(layout.mergeRows(prefixes));
@@ -107,7 +110,12 @@ final class FirstRowsReader {
    * the series has more. Returns whether any has.
    */
   private static boolean readPrefixes(
-      ViewReader reader, SortedRun run, int groupCount, int depth, List<Batch> output) {
+      ViewReader reader,
+      SortedRun run,
+      int groupCount,
+      int depth,
+      WorkingMemory memory,
+      List<Batch> output) {
     ViewDefinition view = reader.getView();
     RowRanges series = reader.findRanges(run, RowLayout.listIndexes(0, view.getLeadingKeyCount()));
     RowRanges lastRows = new RowRanges();
@@ -117,6 +125,8 @@ final class FirstRowsReader {
         lastRows.addRange(prefixEnd - 1, prefixEnd);
       }
     }
+    RowRanges prefixes = series.splitIntoRows(depth);
+    memory.reserveBytes(run.estimateWorkingBytes(prefixes.size()));
     int cutoffCount = lastRows.size();
     Batch cutoffs =
         run.readRanges(lastRows)
@@ -128,7 +138,7 @@ final class FirstRowsReader {
                     Vector.of(Types.BIGINT, 1L).repeat(0, cutoffCount)));
     List<Integer> columns = new ArrayList<>(reader.getGroupKeys().subList(0, groupCount));
     columns.addAll(RowLayout.listIndexes(view.getLeadingKeyCount(), view.getBuildTypes().size()));
-    for (Batch rows : List.of(run.readRanges(series.splitIntoRows(depth)), cutoffs)) {
+    for (Batch rows : List.of(run.readRanges(prefixes), cutoffs)) {
       if (rows.getRowCount() > 0) {
         output.add(reader.filterRows(rows).selectColumns(columns));
       }

@@ -9,6 +9,7 @@ import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * The rows of {@code run} that satisfy the comparisons of {@code reader}, as ranges in which {@code
@@ -52,6 +53,17 @@ record RunSelection(
       columns[measure] = Vector.wrap(layout.types().get(keyCount + measure), sums);
     }
     return groups.keys().appendColumns(Batch.of(groupCount, columns));
+  }
+
+  /** {@code countDecodedRows} tells how many rows are decoded for a selection's ranges. */
+  static long estimateWorkingBytes(
+      List<RunSelection> selections, ToIntFunction<RowRanges> countDecodedRows) {
+    long byteCount = 0;
+    for (RunSelection selection : selections) {
+      byteCount +=
+          selection.run.estimateWorkingBytes(countDecodedRows.applyAsInt(selection.ranges));
+    }
+    return byteCount;
   }
 
   /** Returns whether the rows of {@link #readRows} all differ in their groups. */

@@ -24,22 +24,27 @@ public final class StateAggregator {
 
   /** Returns the answer for the union of the partitions. */
   public static @Nullable Batch tryCombineAnswers(
-      List<ViewLookup> lookups, List<List<ViewState>> states) {
+      List<ViewLookup> lookups, List<List<ViewState>> states, WorkingMemory memory) {
     return !lookups.isEmpty() && lookups.getFirst() instanceof AggregateLookup first
-        ? tryComputeRollup(castLookups(lookups), states, first.getGroupCount())
+        ? tryComputeRollup(castLookups(lookups), states, first.getGroupCount(), memory)
         : null;
   }
 
   /** Returns what {@code merge} computes from the answers of the partitions. */
   public static @Nullable Batch tryMerge(
-      LogicalPlan.Aggregate merge, List<ViewLookup> lookups, List<List<ViewState>> states) {
+      LogicalPlan.Aggregate merge,
+      List<ViewLookup> lookups,
+      List<List<ViewState>> states,
+      WorkingMemory memory) {
     if (lookups.isEmpty() || !(lookups.getFirst() instanceof AggregateLookup first)) {
       return null;
     }
     List<AggregateLookup> aggregates = castLookups(lookups);
     int groupCount = merge.groupColumns().size();
     Batch totals =
-        isRollup(merge, aggregates) ? tryComputeRollup(aggregates, states, groupCount) : null;
+        isRollup(merge, aggregates)
+            ? tryComputeRollup(aggregates, states, groupCount, memory)
+            : null;
     if (totals == null || (groupCount == 0 && totals.getRowCount() == 0)) {
       return null;
     }
@@ -52,7 +57,7 @@ public final class StateAggregator {
       int column = call.arguments().getFirst();
       results[index] =
           call.distinct()
-              ? counter.get().countValues(column, merge.input().types().get(column))
+              ? counter.get().countValues(column, merge.input().types().get(column), memory)
               : totals.getColumn(column - first.getGroupCount() + groupCount);
     }
     return groups.appendColumns(Batch.of(groups.getRowCount(), results));
@@ -63,9 +68,12 @@ public final class StateAggregator {
   }
 
   private static @Nullable Batch tryComputeRollup(
-      List<AggregateLookup> lookups, List<List<ViewState>> states, int groupCount) {
+      List<AggregateLookup> lookups,
+      List<List<ViewState>> states,
+      int groupCount,
+      WorkingMemory memory) {
     try {
-      return lookups.getFirst().computeRollup(lookups, states, groupCount)
+      return lookups.getFirst().computeRollup(lookups, states, groupCount, memory)
               instanceof Answer.Rows(Batch rows)
           ? rows
           : null;

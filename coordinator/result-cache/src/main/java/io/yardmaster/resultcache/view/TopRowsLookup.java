@@ -81,13 +81,13 @@ final class TopRowsLookup implements ViewLookup {
   }
 
   @Override
-  public Answer computeAnswer(List<ViewState> states) {
+  public Answer computeAnswer(List<ViewState> states, WorkingMemory memory) {
     List<ViewRead> reads = ViewRead.pairStates(reader.getReaders(), states);
-    Batch rows = reader.selectRows(reads, 0, this::selectTopRows);
+    Batch rows = reader.selectRows(reads, 0, memory, this::selectTopRows);
     if (rows != null) {
       return new Answer.Rows(rows);
     }
-    return skipsRows && hasReserve(reads)
+    return skipsRows && hasReserve(reads, memory)
         ? new Answer.Unavailable()
         : new Answer.Rebuild(reader.listRebuilds(states));
   }
@@ -101,10 +101,11 @@ final class TopRowsLookup implements ViewLookup {
   }
 
   /** Returns whether the states hold as many rows as a new scan would guarantee. */
-  private boolean hasReserve(List<ViewRead> reads) {
+  private boolean hasReserve(List<ViewRead> reads, WorkingMemory memory) {
     return reader.selectRows(
             reads,
             0,
+            memory,
             rows -> selectFirstRows(rows, reader.getTruncation().reserve(), _ -> true, _ -> true))
         != null;
   }

@@ -36,12 +36,16 @@ final class ValueMultiset {
   private int distinctCount;
 
   /** Creates an empty multiset for the group expression at {@code groupIndex}. */
-  ValueMultiset(List<RunSelection> selections, int groupIndex, DataType type) {
+  ValueMultiset(
+      List<RunSelection> selections, int groupIndex, DataType type, WorkingMemory memory) {
     List<int[]> ranksBySource = new ArrayList<>();
     List<Batch> values = new ArrayList<>();
     for (RunSelection selection : selections) {
       KeyColumn key = selection.run().getKey(selection.reader().getGroupKeys().get(groupIndex));
       int[] ranks = key.listPossibleRanks(selection.ranges());
+      memory.reserveBytes(
+          selection.run().estimateWorkingBytes(ranks.length)
+              + (long) Integer.BYTES * key.getCardinality());
       ranksBySource.add(ranks);
       values.add(Batch.of(ranks.length, key.selectRanks(ranks)));
       sources.add(new Source(selection, key, new int[key.getCardinality()]));

@@ -13,5 +13,5 @@ public interface ViewLookup {
    * @throws EngineException if a predicate fails or a sum overflows. The cause may be a row that
    *     the query does not read, so only a scan can decide whether the query fails.
    */
-  Answer computeAnswer(List<ViewState> states);
+  Answer computeAnswer(List<ViewState> states, WorkingMemory memory);
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.operator.MemoryPool;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class ViewState {
 
   /** Only a {@link Compaction} rewrites a larger run, so an advance takes a few milliseconds. */
   private static final int MAX_SMALL_RUN_ROW_COUNT = 8192;
+
+  /** The same for a run of fewer rows that are wide. */
+  private static final long MAX_SMALL_RUN_WORKING_BYTES = 4 << 20;
 
   /** A state whose compactions fall this far behind is built again. */
   private static final int MAX_RUN_COUNT = 64;
@@ -46,10 +50,11 @@ public final class ViewState {
    * @return null if the view must be built again, because it cannot follow the change
    * @throws EngineException if an expression fails for a row, or a sum overflows
    */
-  public @Nullable ViewState advance(List<Batch> removedRows, List<Batch> addedRows) {
+  public @Nullable ViewState advance(
+      List<Batch> removedRows, List<Batch> addedRows, MemoryPool memory) {
     RowLayout layout = definition.getLayout();
-    List<Batch> changes = evaluateChanges(addedRows);
-    for (Batch retracted : evaluateChanges(removedRows)) {
+    List<Batch> changes = evaluateChanges(addedRows, memory);
+    for (Batch retracted : evaluateChanges(removedRows, memory)) {
       if (!layout.isInvertible()) {
         return null;
       }
@@ -133,16 +138,18 @@ public final class ViewState {
   }
 
   private static boolean isLarge(SortedRun run) {
-    return run.getRowCount() > MAX_SMALL_RUN_ROW_COUNT;
+    return run.getRowCount() > MAX_SMALL_RUN_ROW_COUNT
+        || run.estimateWorkingBytes(run.getRowCount()) > MAX_SMALL_RUN_WORKING_BYTES;
   }
 
   private static long countRows(List<SortedRun> runs) {
     return runs.stream().mapToLong(SortedRun::getRowCount).sum();
   }
 
-  private List<Batch> evaluateChanges(List<Batch> changedRows) {
+  private List<Batch> evaluateChanges(List<Batch> changedRows, MemoryPool memory) {
     RowLayout layout = definition.getLayout();
-    List<Batch> results = DeltaEvaluator.evaluatePlan(definition.getQueryPlan(), changedRows);
+    List<Batch> results =
+        DeltaEvaluator.evaluatePlan(definition.getQueryPlan(), changedRows, memory);
     // An aggregate without keys returns a row even if no changed row passes its filter.
     results.removeIf(batch -> batch.getColumn(layout.getKeyCount()).getLong(0) == 0);
     return results;

@@ -19,6 +19,7 @@ import io.yardmaster.resultcache.view.Answer;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.cluster.SimulatedCluster;
 import io.yardmaster.simulator.runtime.Rule;
@@ -114,7 +115,7 @@ record PanelClient(Scheduler scheduler, SimulatedCluster cluster) {
             .map(EntryState::getViewState)
             .toList();
     return states.size() == read.states().size()
-        ? lookup.computeAnswer(states)
+        ? lookup.computeAnswer(states, WorkingMemory.UNLIMITED)
         : new Answer.Unavailable();
   }
 

@@ -21,6 +21,7 @@ import io.yardmaster.resultcache.view.ViewInput;
 import io.yardmaster.resultcache.view.ViewLookup;
 import io.yardmaster.resultcache.view.ViewPlanner;
 import io.yardmaster.resultcache.view.ViewState;
+import io.yardmaster.resultcache.view.WorkingMemory;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -83,7 +84,10 @@ class EntryCopyTest extends ScriptedFixture {
   private void assertHasOneRow(CacheRead read) {
     assertThat(read.states().getFirst()).isDone();
     ViewState state = read.states().getFirst().join().orElseThrow().getViewState();
-    assertThat(((Answer.Rows) lookup.computeAnswer(List.of(state))).rows().getRow(0))
+    assertThat(
+            ((Answer.Rows) lookup.computeAnswer(List.of(state), WorkingMemory.UNLIMITED))
+                .rows()
+                .getRow(0))
         .containsExactly(1L);
   }
 
