@@ -59,7 +59,7 @@ public final class LoadService {
   /** Runs everything on {@code loop}, as a simulation must. */
   public LoadService(
       ClusterContext cluster, Admission admission, EventLoop loop, RandomGenerator random) {
-    this(cluster, admission, loop, loop, random, TableScanner.UNSUPPORTED);
+    this(cluster, admission, loop, loop, random, TableScanner.UNSUPPORTED, RowChangeSource.NONE);
   }
 
   /** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
@@ -69,7 +69,8 @@ public final class LoadService {
       EventLoop loop,
       Executor workers,
       RandomGenerator random,
-      TableScanner scanner) {
+      TableScanner scanner,
+      RowChangeSource changes) {
     this.random = new Random(random.nextLong());
     this.admission = admission;
     memoryFactory = new LoadMemory.Factory(admission);
@@ -80,7 +81,7 @@ public final class LoadService {
         new KeyLookup(
             context,
             scanner,
-            RowChangeSource.NONE,
+            changes,
             admission.getMemory(MemoryShare.LOADS),
             new SumBoundScanner());
     directCommitter = new DirectCommitter(context);

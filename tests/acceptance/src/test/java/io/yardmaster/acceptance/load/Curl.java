@@ -26,9 +26,14 @@ record Curl(String baseUrl, String credentials) {
   /** Sends {@code body} chunked, after {@code Expect: 100-continue}. */
   @CanIgnoreReturnValue
   JsonNode sendPut(String path, String body, String... headers) {
+    return sendPut(path, body, () -> {}, headers);
+  }
+
+  /** Ends the body only after {@code beforeEnd} has returned. */
+  JsonNode sendPut(String path, String body, Runnable beforeEnd, String... headers) {
     List<String> options = Lists.newArrayList("-T", "-");
     Arrays.stream(headers).forEach(header -> options.addAll(List.of("-H", header)));
-    return parseJson(runProgram(path, body, options));
+    return parseJson(runProgram(path, body, beforeEnd, options));
   }
 
   JsonNode fetchJson(String path, String... options) {
@@ -36,10 +41,10 @@ record Curl(String baseUrl, String credentials) {
   }
 
   String fetchText(String path, String... options) {
-    return runProgram(path, "", List.of(options));
+    return runProgram(path, "", () -> {}, List.of(options));
   }
 
-  private String runProgram(String path, String input, List<String> options) {
+  private String runProgram(String path, String input, Runnable beforeEnd, List<String> options) {
     List<String> command =
         Lists.newArrayList(
             "curl",
@@ -55,6 +60,8 @@ record Curl(String baseUrl, String credentials) {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       try (OutputStream standardInput = process.getOutputStream()) {
         standardInput.write(input.getBytes(UTF_8));
+        standardInput.flush();
+        beforeEnd.run();
       }
       return new String(process.getInputStream().readAllBytes(), UTF_8);
     } catch (IOException e) {

@@ -30,9 +30,20 @@ final class LoadDatabase {
   }
 
   JsonNode sendLoad(String table, String body, String... headers) {
+    return sendLoad(table, body, () -> {}, headers);
+  }
+
+  /** Runs {@code sql} after the large load has written its first chunk, and before it commits. */
+  JsonNode sendLoadAroundStatement(String sql, String table, String body, String... headers) {
+    // The blank lines exceed all buffers between here and the coordinator's parser.
+    return sendLoad(table, body + "\n".repeat(16 << 20), () -> executeSql(sql), headers);
+  }
+
+  private JsonNode sendLoad(String table, String body, Runnable beforeEnd, String... headers) {
     return curl.sendPut(
         "/api/%s/%s/_stream_load".formatted(name, table),
         body,
+        beforeEnd,
         ObjectArrays.concat("column_separator:,", headers));
   }
 

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partial updates that omit a column for which storage nodes have no default. */
@@ -183,10 +184,13 @@ class PartialUpdateTest {
         .containsExactly("[3, 2020]", "[4, NULL]", "[5, 2021]");
   }
 
-  @Test
-  void largeLoadUpdatesExistingKeysOfBusyTable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeLoadSucceedsOnBusyTable(boolean keysExist) {
     createTable("");
-    setStatusInLargeLoad("b");
+    if (keysExist) {
+      setStatusInLargeLoad("b");
+    }
 
     CompletableFuture<Void> largeLoad = CompletableFuture.runAsync(() -> setStatusInLargeLoad("c"));
     while (!largeLoad.isDone()) {
@@ -196,6 +200,52 @@ class PartialUpdateTest {
 
     assertThat(database.executeSql("SELECT count(made) FROM $db.t WHERE status = 'c'"))
         .containsExactly("[" + LARGE_ROW_COUNT + "]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "INSERT INTO $db.t VALUES (0, 5, 'a', '2020-01-01'); Success; 2",
+        "UPDATE $db.t SET kg = 11 WHERE id = 1; Success; 1",
+        "INSERT INTO $db.t VALUES (2, 5, 'a', '2020-01-01'); Fail; 2",
+        "UPDATE $db.t SET made = '2019-01-01' WHERE id = 1; Fail; 0",
+        "DELETE FROM $db.t WHERE id = 1; Fail; 0"
+      })
+  void largeLoadConflictsOnlyWithChangesOfWhatItRead(
+      String sql, String expectedStatus, int expectedOldRowCount) {
+    createTable("");
+
+    JsonNode reply =
+        database.sendLoadAroundStatement(
+            sql, "t", createLargeBody("b"), PARTIAL, "columns:id,status");
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE made = '2020-01-01'"))
+        .hasSize(expectedOldRowCount);
+  }
+
+  @Test
+  void largeUpdateConflictsOnlyWithDeletionsOfItsKeys() {
+    createTable("");
+    setStatusInLargeLoad("b");
+
+    for (int id : List.of(0, 1)) {
+      JsonNode reply =
+          database.sendLoadAroundStatement(
+              "DELETE FROM $db.t WHERE id = " + id,
+              "t",
+              createLargeBody("7"),
+              PARTIAL,
+              "columns:id,kg");
+
+      assertThat(reply.path("Status").asText())
+          .as("%s", reply)
+          .isEqualTo(id == 0 ? "Success" : "Fail");
+    }
+    assertThat(database.executeSql("SELECT count(*) FROM $db.t WHERE kg = 7"))
+        .containsExactly("[" + (LARGE_ROW_COUNT - 1) + "]");
   }
 
   @Test
@@ -226,11 +276,13 @@ class PartialUpdateTest {
   }
 
   private void setStatusInLargeLoad(String status) {
-    String body =
-        IntStream.rangeClosed(1, LARGE_ROW_COUNT)
-            .mapToObj(id -> id + "," + status)
-            .collect(Collectors.joining("\n"));
-    database.loadRows("t", body, PARTIAL, "columns:id,status");
+    database.loadRows("t", createLargeBody(status), PARTIAL, "columns:id,status");
+  }
+
+  private static String createLargeBody(String value) {
+    return IntStream.rangeClosed(1, LARGE_ROW_COUNT)
+        .mapToObj(id -> id + "," + value)
+        .collect(Collectors.joining("\n"));
   }
 
   private void createTable(String properties) {

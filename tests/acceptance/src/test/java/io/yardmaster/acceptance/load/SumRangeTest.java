@@ -71,6 +71,22 @@ class SumRangeTest {
         .containsExactly("[200000]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, Success", "4000000000000000000, Fail"})
+  void largeLoadConflictsOnlyWithLoadsThatCouldMakeItOverflow(long added, String expectedStatus) {
+    createTable("BIGINT");
+    database.loadRows("t", "1,5000000000000000000\n3,5000000000000000000");
+
+    JsonNode reply =
+        database.sendLoadAroundStatement(
+            "INSERT INTO $db.t VALUES (1, %d)".formatted(added),
+            "t",
+            "1,1000000000000000000\n" + "2,1\n".repeat(200_000));
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE total < 0")).isEmpty();
+  }
+
   @Test
   void concurrentLoadsFailOnlyIfTheirOwnRowsOverflow() {
     createTable("BIGINT");
