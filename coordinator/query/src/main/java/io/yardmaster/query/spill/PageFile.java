@@ -18,13 +18,19 @@ final class PageFile {
 
   private static final long MIN_PAGE_BYTES = 1 << 10;
 
+  /** The extent of a page, which the writer keeps on the heap. */
+  private static final long EXTENT_BYTES = 32;
+
   private final Workspace workspace;
+  private final Workspace.Allocation extentMemory;
   private final List<DataType> types;
   private final SpillFile file;
   private long largestPageBytes = 1;
+  private long pageCount;
 
   PageFile(Workspace workspace, List<DataType> types) {
     this.workspace = workspace;
+    this.extentMemory = workspace.createAllocation();
     this.types = types;
     this.file = workspace.createFile();
   }
@@ -53,6 +59,7 @@ final class PageFile {
 
   SpillFile.Extent writePage(Batch page) {
     workspace.checkRunning();
+    extentMemory.resize(EXTENT_BYTES * ++pageCount);
     largestPageBytes = Math.max(largestPageBytes, measureRows(page));
     return file.appendBytes(BatchCodec.encode(page).toByteArray());
   }
@@ -73,6 +80,7 @@ final class PageFile {
   }
 
   void delete() {
+    extentMemory.resize(0);
     workspace.deleteFile(file);
   }
 
