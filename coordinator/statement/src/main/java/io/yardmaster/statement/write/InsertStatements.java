@@ -142,11 +142,22 @@ public final class InsertStatements {
       return loadQueryResult(SqlLoads.createRequest(table, context).build(), plan);
     } catch (YardmasterException e) {
       if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-        // Into the recycle bin, in case another client has already loaded rows.
-        context.executeCommand(
-            Command.newBuilder().setDropTable(Command.DropTable.newBuilder().setTableId(tableId)));
+        dropCreatedTable(tableId, e);
       }
       throw e;
+    }
+  }
+
+  private void dropCreatedTable(long tableId, YardmasterException loadFailure) {
+    try {
+      // Into the recycle bin, in case another client has already loaded rows.
+      context.executeCommand(
+          Command.newBuilder().setDropTable(Command.DropTable.newBuilder().setTableId(tableId)));
+    } catch (YardmasterException e) {
+      throw new YardmasterException(
+          loadFailure.getCode(),
+          "%s. Cannot drop the new table: %s".formatted(loadFailure.getMessage(), e.getMessage()),
+          e);
     }
   }
 

@@ -120,6 +120,19 @@ class CatalogLimitTest {
   }
 
   @Test
+  void failedCreateTableAsSelectReportsItsOwnErrorBesideFullRecycleBin() {
+    createTable("large", "", 600);
+    executeSql("DROP TABLE d.large");
+
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    "CREATE TABLE d.copy PROPERTIES ('replication_num' = '1') AS SELECT number * 9223372036854775807 AS n FROM numbers('number' = '3')"))
+        .hasMessageContainingAll(
+            "multiply", "Cannot drop the new table", "max_recycle_bin_percent");
+  }
+
+  @Test
   void fullCatalogRefusesOnlyGrowth() {
     String createView = "CREATE OR REPLACE VIEW d.v%d AS SELECT '" + LARGE_TEXT + "' AS text";
     IntStream.range(0, 4).forEach(index -> executeSql(createView.formatted(index)));
