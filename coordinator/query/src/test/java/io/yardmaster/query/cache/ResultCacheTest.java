@@ -7,6 +7,7 @@ import static io.yardmaster.query.testing.Plans.sumWeights;
 import static io.yardmaster.query.testing.TestWarehouse.DAY;
 import static io.yardmaster.query.testing.TestWarehouse.HUB;
 import static io.yardmaster.query.testing.TestWarehouse.ID;
+import static io.yardmaster.query.testing.TestWarehouse.WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,10 +89,10 @@ class ResultCacheTest {
   @Test
   void scansIfTheAnswerFromEntriesExceedsTheMemoryOfTheQuery() {
     warehouse.loadRandomRows(events, 20_000, random);
-    LogicalPlan plan = sumWeights(scanTable(events, compareColumn(ID, "not_equal", 1)), HUB);
+    LogicalPlan plan = sumWeights(scanTable(events, compareColumn(WEIGHT, "not_equal", 1)), ID);
     makePartitionsLarge();
     assertThat(runRepeatedly(plan, 3)).endsWith(0);
-    QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), true, 200_000);
+    QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), true, 60_000);
 
     List<String> rows =
         fixture.awaitRows(
