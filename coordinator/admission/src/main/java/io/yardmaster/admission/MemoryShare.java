@@ -21,6 +21,6 @@ public enum MemoryShare {
   PARSE_TREES,
   /** The part of {@link #PARSE_TREES} that statements other than queries keep while they run. */
   RETAINED_PARSE_TREES,
-  /** The text and long parameters of prepared statements. */
-  PREPARED_STATEMENTS
+  /** The text and long parameters of prepared statements, and user variables. */
+  SESSION_STATE
 }

@@ -92,6 +92,6 @@ final class MemoryTree {
         new Branch(MemoryShare.DELTAS, DERIVED_LIMIT, deltaBytes, RESULT_CACHE_PERCENT),
         new Branch(MemoryShare.STATEMENT_TEXT, DERIVED_LIMIT, heapBytes / 8, 2),
         new Branch(MemoryShare.PARSE_TREES, DERIVED_LIMIT, heapBytes / 4, 2),
-        new Branch(MemoryShare.PREPARED_STATEMENTS, DERIVED_LIMIT, heapBytes / 16, 1));
+        new Branch(MemoryShare.SESSION_STATE, DERIVED_LIMIT, heapBytes / 16, 1));
   }
 }

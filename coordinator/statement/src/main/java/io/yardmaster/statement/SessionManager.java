@@ -71,7 +71,8 @@ public final class SessionManager {
 
   /** {@code disconnectAction} closes the client's connection for KILL, and must not block. */
   public SqlSession openSession(int connectionId, Identity identity, Runnable disconnectAction) {
-    Session session = new Session(connectionId, identity, globalVariables, disconnectAction);
+    Session session =
+        new Session(connectionId, identity, globalVariables, admission, disconnectAction);
     registry.addSession(session);
     return new SqlSession(session, registry, cluster, admission, dispatcher, recorder);
   }

@@ -180,7 +180,7 @@ final class CommandProcessor implements AutoCloseable {
         new PreparedStatement(
             text,
             session.getState().getDatabase(),
-            resources.admission().getMemory(MemoryShare.PREPARED_STATEMENTS)));
+            resources.admission().getMemory(MemoryShare.SESSION_STATE)));
     responses.writePrepareOk(lastStatementId, text.parameterCount(), columns, getStatus());
   }
 

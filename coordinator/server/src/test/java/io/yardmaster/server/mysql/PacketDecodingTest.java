@@ -30,7 +30,7 @@ class PacketDecodingTest {
   @AutoClose private final ThreadEventLoop clock = new ThreadEventLoop("timers");
   private final Budget memory =
       new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 16 << 20)
-          .getMemory(MemoryShare.PREPARED_STATEMENTS);
+          .getMemory(MemoryShare.SESSION_STATE);
 
   @Test
   void decodesOrRefusesAnyHandshakeResponse() {

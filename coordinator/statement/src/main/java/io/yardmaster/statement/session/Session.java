@@ -1,6 +1,8 @@
 package io.yardmaster.statement.session;
 
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
@@ -23,6 +25,7 @@ public final class Session {
   private final Identity identity;
   private final SessionVariables globalVariables;
   private final Runnable disconnectAction;
+  private final Reservation variableMemory;
   private volatile @Nullable String database;
   private volatile @Nullable StatementContext runningStatement;
   private volatile long lastActivityNanos = System.nanoTime();
@@ -35,12 +38,14 @@ public final class Session {
       int connectionId,
       Identity identity,
       SessionVariables globalVariables,
+      Admission admission,
       Runnable disconnectAction) {
     this.connectionId = connectionId;
     this.identity = identity;
     this.globalVariables = globalVariables;
     this.variables = globalVariables;
     this.disconnectAction = disconnectAction;
+    this.variableMemory = new Reservation(admission.getMemory(MemoryShare.SESSION_STATE));
   }
 
   public int getConnectionId() {
@@ -104,8 +109,9 @@ public final class Session {
   }
 
   /** Cancels the running statement and any that the client has already sent. */
-  void markClosed() {
+  synchronized void markClosed() {
     closed = true;
+    variableMemory.release();
     cancelStatement();
   }
 
@@ -113,7 +119,11 @@ public final class Session {
     return globalVariables;
   }
 
-  void setVariables(SessionVariables newVariables) {
+  /** Throws {@code OVERLOADED} if the user variables do not fit in memory. */
+  synchronized void setVariables(SessionVariables newVariables) {
+    long byteCount = closed ? 0 : newVariables.estimateUserBytes();
+    variableMemory.growTo(byteCount);
+    variableMemory.shrinkTo(byteCount);
     variables = newVariables;
   }
 

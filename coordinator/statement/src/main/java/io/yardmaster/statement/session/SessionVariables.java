@@ -96,15 +96,19 @@ public final class SessionVariables {
   SessionVariables withUserValue(String name, @Nullable Object value) {
     PMap<String, Object> newValues =
         value == null ? userValues.minus(name) : userValues.plus(name, value);
-    long byteCount =
-        newValues.entrySet().stream()
-            .mapToLong(
-                entry ->
-                    ENTRY_OVERHEAD_BYTES
-                        + entry.getKey().length()
-                        + entry.getValue().toString().length())
-            .sum();
-    SqlLimits.checkLimit("the size of the user variables", byteCount, MAX_USER_VARIABLE_BYTES);
-    return new SessionVariables(systemValues, newValues);
+    SessionVariables result = new SessionVariables(systemValues, newValues);
+    SqlLimits.checkLimit(
+        "the size of the user variables", result.estimateUserBytes(), MAX_USER_VARIABLE_BYTES);
+    return result;
+  }
+
+  long estimateUserBytes() {
+    return userValues.entrySet().stream()
+        .mapToLong(
+            entry ->
+                ENTRY_OVERHEAD_BYTES
+                    + entry.getKey().length()
+                    + entry.getValue().toString().length())
+        .sum();
   }
 }
