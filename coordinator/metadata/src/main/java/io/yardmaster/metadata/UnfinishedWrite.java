@@ -7,6 +7,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
+import java.util.Collection;
 import java.util.stream.Stream;
 
 /**
@@ -64,12 +65,16 @@ public record UnfinishedWrite(TransactionStatus transaction, PartitionWrite writ
    * below the version and rowsets above it may have published it.
    */
   public boolean isMissingFrom(int bucket, ReplicaInfo replica) {
+    return isMissingFrom(bucket, replica, replica.getStagedTxnIdsList());
+  }
+
+  /** For checking many writes, with a set of the replica's {@code stagedTxnIds}. */
+  public boolean isMissingFrom(int bucket, ReplicaInfo replica, Collection<Long> stagedTxnIds) {
     long version = getTabletVersion(bucket);
     boolean mayBePublished =
         !isPrecommitted()
             && replica.getMaxVersion() >= version
             && replica.getContiguousVersion() != version - 1;
-    return replica.getCorrupt()
-        || !(mayBePublished || replica.getStagedTxnIdsList().contains(txnId()));
+    return replica.getCorrupt() || !(mayBePublished || stagedTxnIds.contains(txnId()));
   }
 }

@@ -37,6 +37,8 @@ public final class TransactionMonitor {
 
   private record Findings(Map<Long, String> alertsByTxnId, int degradedTabletCount) {}
 
+  private record TabletLocations(MetadataImage image, ListMultimap<Long, Long> tabletIdsByNode) {}
+
   private final Term term;
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
@@ -65,8 +67,8 @@ public final class TransactionMonitor {
       return;
     }
     TransactionStatus status = transaction.getStatus();
-    observeTransactions(
-        List.of(status),
+    observeTablets(
+        locateTablets(List.of(status), term.getImage()),
         observation -> observation.findTabletWithoutCopy(status).isEmpty(),
         observation ->
             callback.accept(
@@ -77,8 +79,8 @@ public final class TransactionMonitor {
 
   /** Calls back with whether a tablet has lost every copy of the transaction's rowset. */
   void checkRowsLost(TransactionStatus transaction, Consumer<Boolean> callback) {
-    observeTransactions(
-        List.of(transaction),
+    observeTablets(
+        locateTablets(List.of(transaction), term.getImage()),
         _ -> false,
         observation -> {
           Set<Long> expiredNodeIds = listExpiredNodeIds();
@@ -122,8 +124,15 @@ public final class TransactionMonitor {
   }
 
   private void checkTransactions(List<TransactionStatus> transactions) {
-    observeTransactions(
-        transactions,
+    MetadataImage image = term.getImage();
+    term.computeInBackground(
+        () -> locateTablets(transactions, image),
+        locations -> checkTablets(transactions, locations));
+  }
+
+  private void checkTablets(List<TransactionStatus> transactions, TabletLocations locations) {
+    observeTablets(
+        locations,
         _ -> false,
         observation -> {
           Set<Long> expiredNodeIds = listExpiredNodeIds();
@@ -204,16 +213,11 @@ public final class TransactionMonitor {
             nodeId -> !nodes.isAlive(nodeId) && nodes.isDraining(nodeId)));
   }
 
-  /**
-   * Calls each live node once. Calls back once {@code isSufficient} holds or all calls have ended.
-   */
-  private void observeTransactions(
-      List<TransactionStatus> transactions,
-      Predicate<TransactionObservation> isSufficient,
-      Consumer<TransactionObservation> callback) {
+  private static TabletLocations locateTablets(
+      List<TransactionStatus> transactions, MetadataImage image) {
     ListMultimap<Long, Long> tabletIdsByNode = ArrayListMultimap.create();
     transactions.stream()
-        .flatMap(status -> WrittenTablet.listTablets(term.getImage(), status).stream())
+        .flatMap(status -> WrittenTablet.listTablets(image, status).stream())
         .map(WrittenTablet::tablet)
         .distinct()
         .forEach(
@@ -221,9 +225,20 @@ public final class TransactionMonitor {
                 tablet
                     .replicas()
                     .forEach(replica -> tabletIdsByNode.put(replica.nodeId(), tablet.id())));
+    return new TabletLocations(image, tabletIdsByNode);
+  }
+
+  /**
+   * Calls each live node once. Calls back once {@code isSufficient} holds or all calls have ended.
+   */
+  private void observeTablets(
+      TabletLocations locations,
+      Predicate<TransactionObservation> isSufficient,
+      Consumer<TransactionObservation> callback) {
+    ListMultimap<Long, Long> tabletIdsByNode = locations.tabletIdsByNode();
     TransactionObservation observation =
         new TransactionObservation(
-            term.getImage(), new HashMap<>(), new HashSet<>(tabletIdsByNode.keySet()));
+            locations.image(), new HashMap<>(), new HashSet<>(tabletIdsByNode.keySet()));
     Set<Long> pendingNodeIds = new TreeSet<>(Sets.filter(tabletIdsByNode.keySet(), nodes::isAlive));
     if (pendingNodeIds.isEmpty()) {
       callback.accept(observation);
@@ -242,7 +257,12 @@ public final class TransactionMonitor {
                   .getGetReplicas()
                   .getReplicasList()
                   .forEach(
-                      replica -> observation.replicasById().put(replica.getReplicaId(), replica));
+                      replica ->
+                          observation
+                              .replicasById()
+                              .put(
+                                  replica.getReplicaId(),
+                                  new TransactionObservation.ObservedReplica(replica)));
             }
             if (pendingNodeIds.isEmpty() || isSufficient.test(observation)) {
               pendingNodeIds.clear();

@@ -6,6 +6,8 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.UnfinishedWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.ReplicaInfo;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,13 @@ import java.util.stream.Stream;
  * @param unobservedNodeIds the nodes whose replicas are unknown
  */
 record TransactionObservation(
-    MetadataImage image, Map<Long, ReplicaInfo> replicasById, Set<Long> unobservedNodeIds) {
+    MetadataImage image, Map<Long, ObservedReplica> replicasById, Set<Long> unobservedNodeIds) {
+  record ObservedReplica(ReplicaInfo info, LongSet stagedTxnIds) {
+    ObservedReplica(ReplicaInfo info) {
+      this(info, new LongOpenHashSet(info.getStagedTxnIdsList()));
+    }
+  }
+
   /** How many of a tablet's writable replicas hold a transaction, lack it, or were not observed. */
   record TabletCopies(
       Partition partition,
@@ -75,10 +83,11 @@ record TransactionObservation(
       if (!layout.isWritable(slot)) {
         continue;
       }
-      ReplicaInfo replica = replicasById.get(layout.getReplicaId(slot));
+      ObservedReplica replica = replicasById.get(layout.getReplicaId(slot));
       if (unobservedNodeIds.contains(layout.getNodeId(slot))) {
         unobservedIds.add(layout.getNodeId(slot));
-      } else if (replica == null || write.isMissingFrom(bucket, replica)) {
+      } else if (replica == null
+          || write.isMissingFrom(bucket, replica.info(), replica.stagedTxnIds())) {
         missingCount++;
       } else {
         copyCount++;
