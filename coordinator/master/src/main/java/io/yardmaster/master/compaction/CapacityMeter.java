@@ -24,7 +24,7 @@ final class CapacityMeter {
   private static final double SLOW_CAPACITY_SHARE = 0.7;
 
   /** Capacities grow by this factor in a round without saturation, in case they are too low. */
-  private static final double GROWTH_FACTOR = 1.01;
+  private static final double GROWTH_FACTOR = 1.003;
 
   /** A peak exceeds the capacity by about the rest, through noise. */
   private static final double MIN_SHARE_OF_PEAK = 0.9;
