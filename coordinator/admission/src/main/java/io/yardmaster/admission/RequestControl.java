@@ -24,8 +24,11 @@ public final class RequestControl {
   /** Virtual threads are not preempted, so a long computation may be paused this often. */
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** A longer slice has probably blocked on a socket. Virtual threads have no CPU time clock. */
-  private static final long MAX_CHARGED_SLICE_NANOS = 2 * TIME_SLICE_NANOS;
+  /** A longer slice has probably blocked. Virtual threads have no CPU time clock. */
+  private static final long MAX_CHARGED_SLICE_NANOS = 5 * TIME_SLICE_NANOS;
+
+  /** Frees the carrier in case such a slice did compute, or was preempted. */
+  private static final long MIN_PAUSE_AFTER_LONG_SLICE_NANOS = TIME_SLICE_NANOS / 2;
 
   /** Loads and panels end within this many slices, and so are never paused. */
   private static final int UNCHARGED_SLICE_COUNT = 10;
@@ -65,6 +68,14 @@ public final class RequestControl {
 
   public static Optional<RequestControl> findCurrent() {
     return CURRENT.isBound() ? Optional.of(CURRENT.get()) : Optional.empty();
+  }
+
+  /** Keeps a wait that has just ended from counting as CPU time of the current request, if any. */
+  public static void restartCurrentSlice() {
+    if (CURRENT.isBound()) {
+      RequestControl control = CURRENT.get();
+      control.sliceStartNanos = control.clock.nanoTime();
+    }
   }
 
   /**
@@ -197,8 +208,11 @@ public final class RequestControl {
   }
 
   private void pauseAfterSlice(long nowNanos) {
-    long sliceNanos = Math.min(nowNanos - sliceStartNanos, MAX_CHARGED_SLICE_NANOS);
-    long delayNanos = admission.getCpuRateLimiter().chargeSlice(sliceNanos, nowNanos);
+    long chargedNanos = Math.min(nowNanos - sliceStartNanos, MAX_CHARGED_SLICE_NANOS);
+    long delayNanos = admission.getCpuRateLimiter().chargeSlice(chargedNanos, nowNanos);
+    if (chargedNanos == MAX_CHARGED_SLICE_NANOS) {
+      delayNanos = Math.max(delayNanos, MIN_PAUSE_AFTER_LONG_SLICE_NANOS);
+    }
     waitingThread = Thread.currentThread();
     LockSupport.parkNanos(Math.min(delayNanos, getDeadlineNanos() - nowNanos));
     waitingThread = null;

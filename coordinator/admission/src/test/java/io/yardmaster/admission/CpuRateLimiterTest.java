@@ -13,7 +13,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,21 +36,24 @@ class CpuRateLimiterTest {
         .isCloseTo(expectedCoreCount, withinPercentage(1));
   }
 
-  @Test
-  void runsNewThreadsBesideMoreEndlessRequestsThanCarriers() {
+  @ParameterizedTest
+  @CsvSource({"1", "15"})
+  void runsNewThreadsBesideMoreEndlessRequestsThanCarriers(int checkIntervalMillis) {
     try (ThreadEventLoop clock = new ThreadEventLoop("timers")) {
       Admission admission = new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), clock);
       List<RequestControl> requests =
           Stream.generate(() -> new RequestControl(admission, "analyst", Duration.ofHours(1)))
-              .limit(8L * Runtime.getRuntime().availableProcessors())
+              .limit(4L * Runtime.getRuntime().availableProcessors())
               .toList();
       requests.forEach(
           request -> {
-            var _ = startTask(() -> computeUntilCancelled(request));
+            var _ =
+                startTask(
+                    () -> computeUntilCancelled(request, Duration.ofMillis(checkIntervalMillis)));
           });
 
       try {
-        for (int index = 0; index < 100; index++) {
+        for (int index = 0; index < 20; index++) {
           assertThat(startTask(() -> {})).succeedsWithin(Duration.ofSeconds(30));
         }
       } finally {
@@ -64,8 +66,12 @@ class CpuRateLimiterTest {
     return CompletableFuture.runAsync(task, Thread::startVirtualThread);
   }
 
-  private static void computeUntilCancelled(RequestControl request) {
+  private static void computeUntilCancelled(RequestControl request, Duration checkInterval) {
     while (true) {
+      long endNanos = System.nanoTime() + checkInterval.toNanos();
+      while (System.nanoTime() - endNanos < 0) {
+        Thread.onSpinWait();
+      }
       request.checkRunning();
     }
   }

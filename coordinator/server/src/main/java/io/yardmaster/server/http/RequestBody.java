@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.yardmaster.admission.RequestControl;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -116,6 +117,7 @@ public final class RequestBody extends InputStream {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("Interrupted while reading the request body");
       }
+      RequestControl.restartCurrentSlice();
       if (!stalled && !complete && !buffer.isReadable()) {
         stalled = true;
         stallListener.run();
