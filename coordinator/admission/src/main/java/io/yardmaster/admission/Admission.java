@@ -122,7 +122,7 @@ public final class Admission {
     Function<Setting<Integer>, Budget> fromSetting =
         setting -> new Budget(name, setting.name(), settings.get(setting), registry);
     return switch (group) {
-      case SMALL_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
+      case SMALL_QUERIES, MEDIUM_QUERIES -> fromSetting.apply(AdmissionSettings.SMALL_CONCURRENCY);
       case LARGE_QUERIES -> fromSetting.apply(AdmissionSettings.LARGE_CONCURRENCY);
       case EXPORTS -> fromSetting.apply(AdmissionSettings.EXPORT_CONCURRENCY);
       case CACHE_BUILDS -> fromSetting.apply(AdmissionSettings.CACHE_BUILD_CONCURRENCY);
@@ -138,7 +138,7 @@ public final class Admission {
   private static AdmissionQueue.Limits readLimits(ResourceGroup group, Settings settings) {
     int maxLength = settings.get(AdmissionSettings.MAX_QUEUE_LENGTH);
     return switch (group) {
-      case SMALL_QUERIES ->
+      case SMALL_QUERIES, MEDIUM_QUERIES ->
           new AdmissionQueue.Limits(
               maxLength,
               "query_small_",

@@ -108,6 +108,14 @@ public final class AdmissionQueue {
     }
   }
 
+  synchronized void forceAdd(Permit permit, long addedAmount) {
+    if (permit.isHeld) {
+      budget.forceReserve(addedAmount);
+      permit.amount += addedAmount;
+      heldAmountByUser.merge(permit.user, addedAmount, Long::sum);
+    }
+  }
+
   void releasePermit(Permit permit) {
     synchronized (this) {
       if (permit.isHeld) {

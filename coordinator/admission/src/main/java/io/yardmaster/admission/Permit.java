@@ -7,11 +7,11 @@ import java.util.concurrent.Future;
 /** One request's position in an {@link AdmissionQueue}, and then its grant. Thread-safe. */
 public final class Permit implements AutoCloseable {
   final String user;
-  final long amount;
   final long arrivalNanos;
 
   // Guarded by the queue's lock.
   EventLoop.Cancellable expiry = () -> {};
+  long amount;
   boolean isHeld;
 
   private final AdmissionQueue queue;
@@ -31,6 +31,11 @@ public final class Permit implements AutoCloseable {
 
   public boolean isGranted() {
     return grant.state() == Future.State.SUCCESS;
+  }
+
+  /** Adds to a permit that is held, even beyond the limit, so that later requests wait longer. */
+  public void forceAdd(long addedAmount) {
+    queue.forceAdd(this, addedAmount);
   }
 
   /** Returns the granted amount, or leaves the queue. Idempotent. */

@@ -4,6 +4,8 @@ package io.yardmaster.admission;
 public enum ResourceGroup {
   /** Queries that scan little on the storage nodes, such as those of dashboards. */
   SMALL_QUERIES,
+  /** Queries that are not large, but would delay loads and small queries if many ran at once. */
+  MEDIUM_QUERIES,
   /** Queries that scan many tablets or rows. */
   LARGE_QUERIES,
   /** Queries that are certain to return many rows. */

@@ -1,11 +1,13 @@
 package io.yardmaster.query.dispatch;
 
+import io.yardmaster.admission.Permit;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.protocol.PlanNode;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * Runs a tree of stages that are connected by exchanges.
@@ -20,6 +22,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ShuffleExecution {
   private record PlacedStage(
       Stage stage, List<RemoteFragment> fragments, List<PlacedStage> sources) {
+    int countFragments() {
+      return fragments.size() + sources.stream().mapToInt(PlacedStage::countFragments).sum();
+    }
+
     Plan createPlan(int fragmentIndex) {
       List<List<PlanNode.Exchange.Source>> streams =
           sources.stream()
@@ -49,7 +55,23 @@ final class ShuffleExecution {
   void start(Stage rootStage, StageOutput output) {
     PlacedStage root = placeStage(rootStage);
     group.startChecks(() -> {});
-    startSources(root, () -> startRoot(root, output));
+    Runnable startAction = () -> startSources(root, () -> startRoot(root, output));
+    Supplier<Permit> permits = group.getContext().fragmentPermits();
+    if (permits == null) {
+      startAction.run();
+      return;
+    }
+    // The fragments wait for each other, so all start together. A root fragment outlives its
+    // sources.
+    Permit permit = permits.get();
+    root.fragments()
+        .getFirst()
+        .runWhenGranted(
+            permit,
+            () -> {
+              permit.forceAdd(root.countFragments() - 1);
+              startAction.run();
+            });
   }
 
   private PlacedStage placeStage(Stage stage) {

@@ -80,7 +80,7 @@ public final class AttemptResources {
     ResourceGroup group = scans.isEmpty() ? null : classifier.classifyScans(scans);
     if (group != null) {
       enterGroup(group);
-      if (classifier.needsPacing(scans)) {
+      if (group != ResourceGroup.SMALL_QUERIES) {
         dispatch =
             dispatch.withPacing(() -> control.requestPermit(ResourceGroup.PACED_FRAGMENTS, 1));
       }

@@ -26,6 +26,7 @@ public final class QueryPermit {
   private static final ImmutableList<ResourceGroup> GROUPS =
       ImmutableList.of(
           ResourceGroup.SMALL_QUERIES,
+          ResourceGroup.MEDIUM_QUERIES,
           ResourceGroup.LARGE_QUERIES,
           ResourceGroup.EXPORTS,
           ResourceGroup.MEMORY_INTENSIVE_QUERIES);
@@ -72,7 +73,7 @@ public final class QueryPermit {
 
   /** Declares that the client has a batch, and that the query pauses until it asks for the next. */
   public void beginClientWait() {
-    if (group == ResourceGroup.SMALL_QUERIES) {
+    if (group == ResourceGroup.SMALL_QUERIES || group == ResourceGroup.MEDIUM_QUERIES) {
       release(); // Little of its scan remains, and dashboards must not wait for its client.
     } else if (permit != null) {
       clientWaitStartNanos = clock.nanoTime();

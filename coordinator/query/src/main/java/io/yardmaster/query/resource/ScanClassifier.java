@@ -21,7 +21,9 @@ final class ScanClassifier {
   private static final long MIN_EXPORT_ROW_COUNT = 100_000;
 
   /** A dashboard that misses more rows than this in the result cache waits for a build. */
-  private static final long MAX_UNPACED_ROW_COUNT = 500_000;
+  private static final long MAX_SMALL_ROW_COUNT = 500_000;
+
+  private static final long MAX_SMALL_RESULT_ROW_COUNT = 10_000;
 
   private final PhysicalPlan plan;
   private final int largeTabletCount;
@@ -44,23 +46,18 @@ final class ScanClassifier {
       boolean readsFewRows = isSmallScan || scans.getFirst().hasPrunedBuckets();
       return readsFewRows && !hasJoin(plan, _ -> true) ? null : ResourceGroup.SMALL_QUERIES;
     }
-    if (isExport(plan)) {
+    long resultRowCount = estimateMinResultRowCount(plan);
+    if (resultRowCount >= MIN_EXPORT_ROW_COUNT) {
       return ResourceGroup.EXPORTS;
     }
-    return tabletCount > largeTabletCount || rowCount > largeRowCount
-        ? ResourceGroup.LARGE_QUERIES
-        : ResourceGroup.SMALL_QUERIES;
-  }
-
-  /** Returns whether the fragments of {@code scans} would delay loads if all started at once. */
-  boolean needsPacing(List<PartitionScan> scans) {
-    ResourceGroup group = classifyScans(scans);
-    if (group != ResourceGroup.SMALL_QUERIES) {
-      return group != null;
+    if (tabletCount > largeTabletCount || rowCount > largeRowCount) {
+      return ResourceGroup.LARGE_QUERIES;
     }
-    double rowCount = (double) sentRowCount + PartitionScan.estimateRowCount(scans);
     boolean isQuadratic = hasJoin(plan, join -> join.keys().isEmpty());
-    return (isQuadratic ? rowCount * rowCount : rowCount) > MAX_UNPACED_ROW_COUNT;
+    return (isQuadratic ? rowCount * rowCount : rowCount) > MAX_SMALL_ROW_COUNT
+            || resultRowCount > MAX_SMALL_RESULT_ROW_COUNT
+        ? ResourceGroup.MEDIUM_QUERIES
+        : ResourceGroup.SMALL_QUERIES;
   }
 
   void addSentScans(List<PartitionScan> scans) {
@@ -69,18 +66,16 @@ final class ScanClassifier {
   }
 
   /**
-   * Returns whether {@code plan} is certain to return many rows, which costs far more than scanning
-   * them.
+   * Returns the rows that {@code plan} is certain to return, which costs far more than scanning.
    */
-  private static boolean isExport(PhysicalPlan plan) {
+  private static long estimateMinResultRowCount(PhysicalPlan plan) {
     return switch (plan) {
-      case PhysicalPlan.Gather gather -> isExport(gather.input());
+      case PhysicalPlan.Gather gather -> estimateMinResultRowCount(gather.input());
       case PhysicalPlan.Operation(LogicalPlan.Project _, List<PhysicalPlan> inputs) ->
-          isExport(inputs.getFirst());
+          estimateMinResultRowCount(inputs.getFirst());
       case PhysicalPlan.TableScan scan ->
-          PartitionScan.estimateRowCount(scan.partitions()) >= MIN_EXPORT_ROW_COUNT
-              && scan.getConjuncts().isEmpty();
-      default -> false;
+          scan.getConjuncts().isEmpty() ? PartitionScan.estimateRowCount(scan.partitions()) : 0;
+      default -> 0;
     };
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.query.execution;
 
+import static io.yardmaster.query.testing.Plans.joinOnHub;
 import static io.yardmaster.query.testing.Plans.scanTable;
 import static io.yardmaster.query.testing.Plans.sumWeights;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,12 +10,14 @@ import io.yardmaster.admission.AdmissionSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.protocol.Request;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.TestWarehouse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -31,17 +34,20 @@ class ScanPacingTest {
 
   private final TestWarehouse warehouse = new TestWarehouse();
   private final Table events = warehouse.createDailyTable("events");
+  private final Table hubs = warehouse.createUnpartitionedTable("hubs", 1);
   private final LogicalPlan aggregate = sumWeights(scanTable(events), TestWarehouse.HUB);
   private final ExecutorFixture fixture =
       new ExecutorFixture(
           warehouse,
           Settings.DEFAULTS
               .with(AdmissionSettings.RESULT_CACHE_BYTES, "0")
-              .with(QuerySettings.RESULT_BUFFER_BYTES, "1"));
+              .with(QuerySettings.RESULT_BUFFER_BYTES, "1")
+              .with(QuerySettings.MAX_BROADCAST_BYTES, "100"));
 
   @BeforeEach
   void loadRowsAndLowerLimit() {
     warehouse.loadRandomRows(events, 2_000, new Random(1));
+    warehouse.loadRandomRows(hubs, 20, new Random(2));
     warehouse.setRowCountStatistics(200_000);
     fixture.advanceClock(Duration.ofSeconds(1));
     fixture.admission.getScanPacer().recordPublish(Duration.ofSeconds(1));
@@ -100,6 +106,31 @@ class ScanPacingTest {
       assertThat(fixture.runQuery(aggregate)).isEqualTo(computeExpectedRows(aggregate));
       assertStillPaced();
     }
+  }
+
+  @Test
+  void countsAllFragmentsOfAShuffle() {
+    LogicalPlan join = sumWeights(joinOnHub(scanTable(events), scanTable(hubs)), TestWarehouse.HUB);
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    List<CompletableFuture<List<String>>> results = new ArrayList<>();
+    for (int step = 0; step < 7; step++) { // Each first tries for 100 ms to broadcast the hubs.
+      if (step < 2) {
+        results.add(fixture.startReader(fixture.openResult(join)));
+      }
+      fixture.advanceClock(Duration.ofMillis(21));
+      fixture.waitUntilReadersBlock();
+    }
+
+    assertThat(
+            fixture.nodes.takeExecuteRequests().stream()
+                .map(Request::getExecuteFragment)
+                .filter(request -> request.hasOutput())
+                .map(request -> request.getQueryId())
+                .distinct())
+        .hasSize(1);
+    results.forEach(
+        rows -> assertThat(fixture.awaitRows(rows)).isEqualTo(computeExpectedRows(join)));
   }
 
   private void assertStillPaced() {

@@ -53,6 +53,14 @@ class ScanClassifierTest {
     assertThat(findGroup(sumWeights(export, HUB), 6_000_000)).contains(ResourceGroup.LARGE_QUERIES);
   }
 
+  @Test
+  void keepsMediumScansAndResultsOutOfTheQueueOfDashboards() {
+    LogicalPlan export = scanTable(twoBuckets);
+
+    assertThat(findGroup(export, 80_000)).contains(ResourceGroup.MEDIUM_QUERIES);
+    assertThat(findGroup(sumWeights(export, HUB), 600_000)).contains(ResourceGroup.MEDIUM_QUERIES);
+  }
+
   private Optional<ResourceGroup> findGroup(LogicalPlan plan, long partitionRowCount) {
     warehouse.setRowCountStatistics(partitionRowCount);
     Fragmenter fragmenter =

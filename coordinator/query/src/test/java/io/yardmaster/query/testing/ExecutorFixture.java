@@ -151,7 +151,7 @@ public final class ExecutorFixture {
   }
 
   /** A reader that waits for a future parks with that future as its blocker. */
-  private void waitUntilReadersBlock() {
+  public void waitUntilReadersBlock() {
     Predicate<Thread> isBlocked =
         thread -> LockSupport.getBlocker(thread) instanceof Future<?> future && !future.isDone();
     do {
