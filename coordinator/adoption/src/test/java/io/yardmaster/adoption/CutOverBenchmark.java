@@ -99,7 +99,7 @@ class CutOverBenchmark {
       System.out.printf("RESULT the unreached node voted again after %s%n", sinceRestart);
 
       runLauncher("export --output " + manifestFile);
-      fixture.replaceCoordinators();
+      fixture.testCluster.replaceCoordinators();
       sinceFence.reset().start();
       runLauncher("adopt fence --manifest " + manifestFile);
       adoptAndVerify(manifestFile, firstTable, "second", sinceFence);

@@ -10,11 +10,9 @@ import io.yardmaster.adoption.legacy.LegacyTable;
 import io.yardmaster.adoption.legacy.LegacyTransaction;
 import io.yardmaster.cli.Main;
 import io.yardmaster.cli.cluster.CoordinatorClient;
-import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.consensus.raft.JournalAdministration;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.ProgramResult;
@@ -49,7 +47,7 @@ final class CutOverFixture implements AutoCloseable {
 
   final LocalCluster cluster;
   final LegacyCoordinator legacy;
-  private final TestCluster testCluster;
+  final TestCluster testCluster;
   private final Random random = new Random(SEED);
 
   CutOverFixture(TestCluster.Builder builder) throws IOException {
@@ -61,7 +59,7 @@ final class CutOverFixture implements AutoCloseable {
         TIMEOUT,
         "the nodes to register",
         () -> legacy.sendHeartbeats() == cluster.getNodes().size());
-    waitForCoordinators();
+    testCluster.waitForCoordinators();
   }
 
   CoordinatorClient getClient() {
@@ -74,18 +72,6 @@ final class CutOverFixture implements AutoCloseable {
 
   Path getConfigFile() {
     return cluster.getCoordinators().getFirst().configFile();
-  }
-
-  /** Replaces the coordinators with newly bootstrapped ones at the same addresses. */
-  void replaceCoordinators() {
-    List<Member> coordinators = cluster.getCoordinators();
-    coordinators.forEach(this::destroyDisk);
-    coordinators.forEach(
-        member ->
-            JournalAdministration.bootstrap(
-                member.dataDirectory(), Lists.transform(coordinators, Member::address)));
-    coordinators.forEach(cluster::startMember);
-    waitForCoordinators();
   }
 
   void adoptTier() throws IOException {
@@ -105,11 +91,6 @@ final class CutOverFixture implements AutoCloseable {
         TIMEOUT,
         "the node to be dropped",
         () -> getClient().fetchHealth().nodeCount() == remainingCount);
-  }
-
-  void destroyDisk(Member member) {
-    cluster.getProcess(member).kill();
-    Directories.deleteTree(member.dataDirectory());
   }
 
   /** Runs {@code yardmaster COMMAND --config FILE} in this process. */
@@ -216,16 +197,6 @@ final class CutOverFixture implements AutoCloseable {
     try (testCluster) {
       legacy.close();
     }
-  }
-
-  private void waitForCoordinators() {
-    cluster.waitForMaster();
-    Polling.requireWithin(
-        TIMEOUT,
-        "all coordinators",
-        () ->
-            cluster.fetchHealth().values().stream()
-                .allMatch(CoordinatorClient.Health::isAvailable));
   }
 
   private static ProgramResult executeCommandLine(String commandLine, StringWriter output) {

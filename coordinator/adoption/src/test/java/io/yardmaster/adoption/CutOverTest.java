@@ -364,7 +364,7 @@ class CutOverTest {
     String query = "SELECT * FROM depot.named ORDER BY day";
     List<Map<String, String>> expectedAnswer = fixture.getClient().executeSql(query);
     String firstExport = exportManifest("first.jsonl");
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
 
     fixture
         .runCommand("adopt fence --manifest " + fixture.resolveFile("first.jsonl"))

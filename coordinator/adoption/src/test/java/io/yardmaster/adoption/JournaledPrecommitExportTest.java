@@ -42,7 +42,7 @@ class JournaledPrecommitExportTest {
     Path manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
     assertThat(finishLoad(committedId, "commit")).isEqualTo("VISIBLE");
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
     String command = "adopt run --recover --manifest " + manifestFile;
 
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();

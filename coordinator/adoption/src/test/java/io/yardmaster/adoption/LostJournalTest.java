@@ -128,13 +128,13 @@ class LostJournalTest {
         IntStream.range(0, CLIENT_COUNT)
             .forEach(_ -> clients.execute(this::sendLoadsUntilDisconnected));
         Polling.requireWithin(TIMEOUT, "200 loads", () -> acknowledgedLoads.size() >= 200);
-        coordinators.subList(1, 3).forEach(fixture::destroyDisk);
+        coordinators.subList(1, 3).forEach(fixture.testCluster::destroyDisk);
         onSurvivor.run();
       } finally {
-        fixture.destroyDisk(coordinators.getFirst());
+        fixture.testCluster.destroyDisk(coordinators.getFirst());
       }
     }
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
   }
 
   private void sendLoadsUntilDisconnected() {

@@ -48,7 +48,7 @@ class RestoredPartitionRecoveryTest {
         "RECOVER TABLE freight.recovered",
         "INSERT INTO freight.events VALUES (0, 2, 20)",
         "INSERT INTO freight.recovered VALUES (0, 3, 30)");
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
     String command = "adopt run --recover --manifest " + manifestFile;
 

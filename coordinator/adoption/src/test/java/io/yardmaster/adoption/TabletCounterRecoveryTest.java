@@ -91,7 +91,7 @@ class TabletCounterRecoveryTest {
 
     crashDuringPublishes();
 
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
     String command = "adopt run --recover --manifest " + manifestFile;
     ProgramResult refusal = fixture.runCommand(command);
@@ -140,7 +140,7 @@ class TabletCounterRecoveryTest {
     createTable("diverged");
     exportManifest();
     StagedLoad unlisted = stageLoad("diverged", ROWS_PER_LOAD, /* isExpected= */ false);
-    fixture.replaceCoordinators();
+    fixture.testCluster.replaceCoordinators();
     publishLoad(unlisted, 3, List.of(nodes.getLast()));
     fixture.cluster.getProcess(nodes.getLast()).kill();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
@@ -162,7 +162,7 @@ class TabletCounterRecoveryTest {
     StagedLoad afterMerge = stageLoad("merged_before", ROWS_PER_LOAD, /* isExpected= */ true);
     List<StagedLoad> successors = stageSingleRowLoads("merged");
     List<StagedLoad> predecessors = stageSingleRowLoads("merged_before");
-    fixture.cluster.getCoordinators().forEach(fixture::destroyDisk);
+    fixture.cluster.getCoordinators().forEach(fixture.testCluster::destroyDisk);
 
     publishLoad(inOneTablet.selectFirstTablet(), 3, nodes.subList(0, 1));
     publishLoad(afterGap.selectFirstTablet(), 4, nodes.subList(0, 1));

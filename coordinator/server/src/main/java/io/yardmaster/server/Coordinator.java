@@ -31,6 +31,7 @@ import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
 import io.yardmaster.query.resource.PublishLatencyListener;
+import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.IoThread;
 import io.yardmaster.rpc.RpcSettings;
@@ -62,6 +63,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,6 +95,7 @@ public final class Coordinator implements AutoCloseable {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
 
   private final Settings settings;
+  private final UnaryOperator<DeltaSource> deltaDecorator;
   private final PrometheusMeterRegistry registry;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
@@ -102,8 +105,9 @@ public final class Coordinator implements AutoCloseable {
   private final Admission admission;
   private final CountDownLatch warmUpEnd = new CountDownLatch(1);
 
-  private Coordinator(Settings settings) {
+  private Coordinator(Settings settings, UnaryOperator<DeltaSource> deltaDecorator) {
     this.settings = settings;
+    this.deltaDecorator = deltaDecorator;
     this.registry =
         addComponent(new Metrics(settings.get(CoordinatorSettings.DATA_DIRECTORY))).getRegistry();
     this.admission =
@@ -115,9 +119,14 @@ public final class Coordinator implements AutoCloseable {
 
   /** Returns once the ports are open, which may be before a master is elected. */
   public static Coordinator start(Settings settings) {
+    return start(settings, UnaryOperator.identity());
+  }
+
+  /** Starts a coordinator whose result cache reads its deltas through {@code deltaDecorator}. */
+  public static Coordinator start(Settings settings, UnaryOperator<DeltaSource> deltaDecorator) {
     settings.validate(SETTINGS);
 
-    Coordinator coordinator = new Coordinator(settings);
+    Coordinator coordinator = new Coordinator(settings, deltaDecorator);
     try {
       coordinator.startComponents();
     } catch (RuntimeException e) {
@@ -205,7 +214,8 @@ public final class Coordinator implements AutoCloseable {
                 addComponent(new ThreadEventLoop("deltas")),
                 startExecutor(
                     "cache-build",
-                    Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 4))));
+                    Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 4)),
+                deltaDecorator));
     LoadService loads =
         new LoadService(
             cluster,

@@ -2,19 +2,24 @@ package io.yardmaster.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.cli.cluster.ClusterDirectory;
 import io.yardmaster.cli.cluster.ClusterSpec;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
+import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberGroup;
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.cli.cluster.PortPlan;
 import io.yardmaster.cli.cluster.PortReservation;
+import io.yardmaster.consensus.raft.JournalAdministration;
 import io.yardmaster.testing.fault.FaultyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -155,6 +160,35 @@ public final class TestCluster implements AutoCloseable {
   /** Returns the members, to kill, pause, restart or add to them. */
   public LocalCluster getCluster() {
     return cluster;
+  }
+
+  /** Replaces the coordinators with newly bootstrapped ones at the same addresses. */
+  public void replaceCoordinators() {
+    List<Member> coordinators = cluster.getCoordinators();
+    coordinators.forEach(this::destroyDisk);
+    coordinators.forEach(
+        member ->
+            JournalAdministration.bootstrap(
+                member.dataDirectory(), Lists.transform(coordinators, Member::address)));
+    coordinators.forEach(cluster::startMember);
+    waitForCoordinators();
+  }
+
+  /** Kills {@code member}, and deletes its data. */
+  public void destroyDisk(Member member) {
+    cluster.getProcess(member).kill();
+    Directories.deleteTree(member.dataDirectory());
+  }
+
+  /** Waits for a master, and until every coordinator answers. It needs no node. */
+  public void waitForCoordinators() {
+    cluster.waitForMaster();
+    Polling.requireWithin(
+        Duration.ofMinutes(3),
+        "all coordinators",
+        () ->
+            cluster.fetchHealth().values().stream()
+                .allMatch(CoordinatorClient.Health::isAvailable));
   }
 
   public FaultyNetwork getNetwork() {

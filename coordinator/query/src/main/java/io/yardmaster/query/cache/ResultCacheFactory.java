@@ -11,6 +11,7 @@ import io.yardmaster.resultcache.store.CacheEnvironment;
 import io.yardmaster.resultcache.store.ResultCache;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 
 /** Starts the result cache of a query executor, whose dispatcher also runs the cache's scans. */
 public interface ResultCacheFactory {
@@ -24,7 +25,11 @@ public interface ResultCacheFactory {
    *     of a build does not delay queries and loads
    */
   static ResultCacheFactory forCluster(
-      ClusterContext cluster, Admission admission, EventLoop deltaLoop, Executor buildExecutor) {
+      ClusterContext cluster,
+      Admission admission,
+      EventLoop deltaLoop,
+      Executor buildExecutor,
+      UnaryOperator<DeltaSource> deltaDecorator) {
     return dispatcher -> {
       EventLoop clock = admission.getClock();
       Executor virtualThreads = Thread::startVirtualThread;
@@ -41,7 +46,7 @@ public interface ResultCacheFactory {
               cluster.meterRegistry(),
               admission,
               cluster.metadata()::getImage,
-              deltas,
+              deltaDecorator.apply(deltas),
               image ->
                   DispatchingViewScanner.createDetached(dispatcher, clock, image)
                       .withPacing(admission),

@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 
@@ -24,22 +26,39 @@ final class AnswerComparer implements AutoCloseable {
   private static final Pattern OTHER_SOURCE =
       Pattern.compile("cache=incremental[^\\n]*(scanned|built|singleVersion)Partitions=");
 
+  private static final Pattern AGGREGATES_OF_NO_ROWS = Pattern.compile("(0|null|\\|)*");
+
   /** The totals of all comparers. */
   static final class Counters {
     final LongAdder comparisons = new LongAdder();
     final LongAdder nonEmptyComparisons = new LongAdder();
     final LongAdder samples = new LongAdder();
     final LongAdder maintainedSamples = new LongAdder();
+    final LongAdder prunedSamples = new LongAdder();
+    final Set<Integer> answerHashes = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public String toString() {
+      return "comparisons=%s nonEmpty=%s distinctAnswers=%d samples=%s maintained=%s pruned=%s"
+          .formatted(
+              comparisons,
+              nonEmptyComparisons,
+              answerHashes.size(),
+              samples,
+              maintainedSamples,
+              prunedSamples);
+    }
   }
 
   private final Counters counters;
   private final Connection scanSession;
   private final List<Connection> cachedSessions = new ArrayList<>();
 
-  AnswerComparer(List<Member> coordinators, int scanIndex, String timeZone, Counters counters)
+  AnswerComparer(
+      List<Member> coordinators, Member scanningCoordinator, String timeZone, Counters counters)
       throws SQLException {
     this.counters = counters;
-    scanSession = openSession(coordinators.get(scanIndex), timeZone, /* usesCache= */ false);
+    scanSession = openSession(scanningCoordinator, timeZone, /* usesCache= */ false);
     for (Member coordinator : coordinators) {
       cachedSessions.add(openSession(coordinator, timeZone, /* usesCache= */ true));
     }
@@ -50,6 +69,8 @@ final class AnswerComparer implements AutoCloseable {
     for (int index = 0; index < queries.size(); index++) {
       String sql = queries.get(index);
       Multiset<String> expected = readRows(scanSession, sql);
+      boolean isEmpty = expected.stream().allMatch(AGGREGATES_OF_NO_ROWS.asMatchPredicate());
+      counters.answerHashes.add(expected.hashCode());
       for (Connection session : cachedSessions) {
         if (index % SAMPLE_INTERVAL == SAMPLE_INTERVAL / 2) {
           sampleSource(session, sql);
@@ -61,7 +82,7 @@ final class AnswerComparer implements AutoCloseable {
               sql, Multisets.difference(expected, actual), Multisets.difference(actual, expected));
         }
         counters.comparisons.increment();
-        counters.nonEmptyComparisons.add(expected.isEmpty() ? 0 : 1);
+        counters.nonEmptyComparisons.add(isEmpty ? 0 : 1);
       }
     }
   }
@@ -77,6 +98,7 @@ final class AnswerComparer implements AutoCloseable {
   private void sampleSource(Connection session, String sql) {
     String plan = String.join("\n", readRows(session, "EXPLAIN ANALYZE " + sql));
     counters.samples.increment();
+    counters.prunedSamples.add(plan.contains("prunedPartitions=") ? 1 : 0);
     if (plan.contains("maintainedPartitions=") && !OTHER_SOURCE.matcher(plan).find()) {
       counters.maintainedSamples.increment();
     }

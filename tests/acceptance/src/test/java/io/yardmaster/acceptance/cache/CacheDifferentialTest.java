@@ -1,40 +1,36 @@
 package io.yardmaster.acceptance.cache;
 
-import static io.yardmaster.acceptance.cache.GeneratedTable.DATABASE;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
-import io.yardmaster.acceptance.cache.GeneratedTable.Model;
+import com.google.common.collect.ObjectArrays;
 import io.yardmaster.acceptance.cache.TableWriter.Ddl;
-import io.yardmaster.acceptance.cache.TableWriter.Write;
+import io.yardmaster.cli.Main;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Cached answers equal scanned ones (S13). Each round writes several versions to every table, and
- * then compares generated queries on all coordinators. Some rounds also have DDL or a fault.
+ * then compares generated queries on all coordinators. Some rounds also have DDL or a fault. Half
+ * of the tables are adopted. {@link CacheDefectTest} shows that the comparison finds defects.
  */
 class CacheDifferentialTest {
   private static final long SEED = Long.getLong("yardmaster.seed", 1);
-  private static final int PANELS_PER_TABLE = 12;
-  private static final int THREAD_COUNT = 8;
-  private static final int ROUNDS_PER_FAULT = 4;
+
+  /** Their answers are compared too, but a cold cache says nothing about the coverage. */
+  private static final int WARM_UP_QUERY_COUNT = 900;
 
   /** A fault lasts for the writes of one round. */
   private enum Fault {
@@ -46,11 +42,11 @@ class CacheDifferentialTest {
     PAUSE_MASTER
   }
 
-  private final SplittableRandom random = new SplittableRandom(SEED);
-  private final TestCluster testCluster = TestCluster.builder().setNodeCount(3).start();
+  private record Schedule(
+      int panelsPerTable, int roundCount, int queriesPerRound, int roundsPerFault) {}
+
+  private final TestCluster testCluster = TestCluster.builder().setNodeCount(3).putCoordinatorSetting("tablet_version_counters", "false").start();
   private final LocalCluster cluster = testCluster.getCluster();
-  private final List<GeneratedTable> tables = new ArrayList<>();
-  private final List<Panel> panels = new ArrayList<>();
   private final AnswerComparer.Counters counters = new AnswerComparer.Counters();
   private long advanceCount;
   private long buildCount;
@@ -61,37 +57,43 @@ class CacheDifferentialTest {
   }
 
   @Test
-  @Tag("long")
-  void aMillionCachedAnswersEqualScans() throws Exception {
-    runRounds(Integer.getInteger("yardmaster.roundCount", 84), 4_000);
+  void cachedAnswersEqualScans() throws IOException {
+    runRounds(new Schedule(4, 7, 300, 6));
   }
 
-  private void runRounds(int roundCount, int queriesPerRound) throws Exception {
-    createTables();
+  @Test
+  @Tag("long")
+  void aMillionCachedAnswersEqualScans() throws IOException {
+    runRounds(new Schedule(10, Integer.getInteger("yardmaster.roundCount", 420), 800, 10));
+  }
+
+  private void runRounds(Schedule schedule) throws IOException {
+    GeneratedWorkload workload =
+        new GeneratedWorkload(SEED, cluster.getCoordinators(), schedule.panelsPerTable());
+    addAdoptedTables(workload);
+    List<GeneratedTable> nativeTables = workload.addTables();
+    workload.compareAnswers(WARM_UP_QUERY_COUNT, new AnswerComparer.Counters());
     Iterator<Ddl> statements = Iterators.cycle(Ddl.values());
     Iterator<Fault> faults = Iterators.cycle(Fault.values());
-    for (int round = 1; round <= roundCount; round++) {
-      if (round % 2 == 0) {
-        createWriter(chooseFrom(tables), cluster.getCoordinators()).applyDdl(statements.next());
-      }
-      if (round % ROUNDS_PER_FAULT == 0) {
-        writeDuringFault(faults.next());
+    for (int round = 1; round <= schedule.roundCount(); round++) {
+      Ddl ddl = statements.next();
+      workload.applyDdl(ddl, ddl.replacesPartitions() ? nativeTables : workload.getTables());
+      if (round % schedule.roundsPerFault() == 0) {
+        workload.writeDimensionTable();
+        writeDuringFault(workload, faults.next());
       } else {
-        writeTables(cluster.getCoordinators());
+        workload.writeTables(cluster.getCoordinators());
       }
-      replacePanels(queriesPerRound / 1_000);
-      compareAnswers(queriesPerRound);
+      workload.replacePanel();
+      compareAnswers(workload, schedule.queriesPerRound());
       System.out.printf(
-          "seed=%d round=%d comparisons=%s nonEmpty=%s maintainedSamples=%s/%s advances=%d builds=%d%n",
-          SEED,
-          round,
-          counters.comparisons,
-          counters.nonEmptyComparisons,
-          counters.maintainedSamples,
-          counters.samples,
-          advanceCount,
-          buildCount);
+          "seed=%d round=%d %s advances=%d builds=%d%n",
+          SEED, round, counters, advanceCount, buildCount);
     }
+    assertCoverage();
+  }
+
+  private void assertCoverage() {
     assertThat(counters.nonEmptyComparisons.sum()).isGreaterThan(counters.comparisons.sum() / 2);
     // A maintained entry's state comes from a build or from an advance.
     double maintainedShare =
@@ -102,87 +104,51 @@ class CacheDifferentialTest {
         .isGreaterThan(0.5);
   }
 
-  private void createTables() {
-    executeSql("CREATE DATABASE " + DATABASE);
-    executeSql(
-        "CREATE TABLE %s.regions (hub_id INT, region INT) UNIQUE KEY (hub_id) DISTRIBUTED BY HASH (hub_id) BUCKETS 1"
-            .formatted(DATABASE));
-    executeSql(
-        "INSERT INTO %s.regions VALUES (0, 0), (1, 1), (2, 1), (3, NULL)".formatted(DATABASE));
-    for (Model model : Model.values()) {
-      GeneratedTable table = GeneratedTable.generate("t" + tables.size(), model, random);
-      tables.add(table);
-      createWriter(table, cluster.getCoordinators()).createTable();
-      for (int index = 0; index < PANELS_PER_TABLE; index++) {
-        panels.add(Panel.generate(table, random));
-      }
-    }
+  /** Loads tables in the previous coordinator's layout, and has new coordinators adopt them. */
+  private void addAdoptedTables(GeneratedWorkload workload) throws IOException { workload.addTables();
+    String manifestFile = cluster.getDirectory().path().resolve("manifest.jsonl").toString();
+    runCommand("export", "--output", manifestFile);
+    for (Member coordinator : cluster.getCoordinators()) { Files.writeString(coordinator.configFile(), "tablet_version_counters=true\n", StandardOpenOption.APPEND); }
+testCluster.replaceCoordinators();
+    runCommand("adopt", "fence", "--manifest", manifestFile);
+    runCommand("adopt", "run", "--manifest", manifestFile);
+    cluster.start();
+    testCluster.getClient(0).executeSql("ALTER SYSTEM FINALIZE CUTOVER");
+    
   }
 
-  private void replacePanels(int panelCount) {
-    for (int index = 0; index < panelCount; index++) {
-      panels.set(random.nextInt(panels.size()), Panel.generate(chooseFrom(tables), random));
-    }
+  private void runCommand(String... arguments) {
+    String configOption = "--config=" + cluster.getCoordinators().getFirst().configFile();
+    assertThat(Main.createCommandLine().execute(ObjectArrays.concat(arguments, configOption)))
+        .as("the exit code of %s", List.of(arguments))
+        .isZero();
   }
 
-  private void writeDuringFault(Fault fault) throws Exception {
-    executeSql(
-        "INSERT INTO %s.regions VALUES (%d, %d)"
-            .formatted(DATABASE, random.nextInt(5), random.nextInt(3)));
+  private void writeDuringFault(GeneratedWorkload workload, Fault fault) {
     Member master = cluster.waitForMaster();
     Member target =
         switch (fault) {
           case KILL_MASTER, PAUSE_MASTER -> master;
-          case KILL_FOLLOWER, PAUSE_FOLLOWER -> chooseFrom(listCoordinatorsExcept(master));
-          case KILL_NODE, PAUSE_NODE -> chooseFrom(cluster.getNodes());
+          case KILL_FOLLOWER, PAUSE_FOLLOWER -> workload.chooseFrom(listCoordinatorsExcept(master));
+          case KILL_NODE, PAUSE_NODE -> workload.chooseFrom(cluster.getNodes());
         };
     switch (fault) {
       case KILL_MASTER, KILL_FOLLOWER, KILL_NODE -> cluster.getProcess(target).kill();
       case PAUSE_MASTER, PAUSE_FOLLOWER, PAUSE_NODE -> cluster.getProcess(target).pause();
     }
     var _ = cluster.waitForMaster();
-    writeTables(listCoordinatorsExcept(target));
+    workload.writeTables(listCoordinatorsExcept(target));
     if (cluster.getProcess(target).isRunning()) {
       cluster.getProcess(target).resume();
     }
     cluster.start();
   }
 
-  /** Two writers for each table run at once, so versions are shared and their order varies. */
-  private void writeTables(List<Member> coordinators) throws Exception {
-    List<Callable<Object>> tasks = new ArrayList<>();
-    for (GeneratedTable table : tables) {
-      TableWriter writer = createWriter(table, coordinators);
-      List<Write> writes = new ArrayList<>(List.of(Write.values()));
-      Collections.shuffle(writes, random);
-      tasks.add(Executors.callable(() -> writes.subList(0, 4).forEach(writer::applyWrite)));
-      TableWriter loader = createWriter(table, coordinators);
-      tasks.add(Executors.callable(() -> loader.applyWrite(Write.LOAD)));
-    }
-    runConcurrently(tasks);
-  }
-
-  private void compareAnswers(int queryCount) throws Exception {
-    List<String> queries = new ArrayList<>();
-    while (queries.size() < queryCount) {
-      queries.add(chooseFrom(panels).generateSql(random));
-    }
-    List<Member> coordinators = cluster.getCoordinators();
-    List<Callable<Object>> tasks = new ArrayList<>();
-    for (List<String> threadQueries : Lists.partition(queries, queryCount / THREAD_COUNT)) {
-      int scanIndex = tasks.size() % coordinators.size();
-      String timeZone = tasks.size() % 2 == 0 ? "UTC" : "America/New_York";
-      tasks.add(
-          () -> {
-            try (var comparer = new AnswerComparer(coordinators, scanIndex, timeZone, counters)) {
-              comparer.compareAnswers(threadQueries);
-            }
-            return true;
-          });
-    }
+  /** A restart resets the metrics, so only their growth during the queries is counted. */
+  private void compareAnswers(GeneratedWorkload workload, int queryCount) {
     advanceCount -= sumCounter("advances", "advanced");
     buildCount -= countBuilds();
-    runConcurrently(tasks);
+    workload.compareAnswers(queryCount, counters);
     advanceCount += sumCounter("advances", "advanced");
     buildCount += countBuilds();
     assertThat(sumCounter("verifications", "different")).as("failed verifications").isZero();
@@ -206,25 +172,5 @@ class CacheDifferentialTest {
 
   private List<Member> listCoordinatorsExcept(Member excluded) {
     return cluster.getCoordinators().stream().filter(member -> !member.equals(excluded)).toList();
-  }
-
-  private TableWriter createWriter(GeneratedTable table, List<Member> coordinators) {
-    return new TableWriter(table, chooseFrom(coordinators).client(), random.split());
-  }
-
-  private void executeSql(String sql) {
-    testCluster.getClient(0).executeSql(sql);
-  }
-
-  private <T> T chooseFrom(List<T> options) {
-    return options.get(random.nextInt(options.size()));
-  }
-
-  private static void runConcurrently(List<Callable<Object>> tasks) throws Exception {
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (Future<Object> result : executor.invokeAll(tasks)) {
-        result.get();
-      }
-    }
   }
 }

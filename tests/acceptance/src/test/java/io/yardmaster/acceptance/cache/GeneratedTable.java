@@ -10,12 +10,22 @@ import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** A random schema with the key {@code (id, ts)}, two partitions and every {@link ValueColumn}. */
+/**
+ * A random schema with the key {@code (id, ts)}, three partitions and every {@link ValueColumn}.
+ *
+ * @param clusteredColumn a time that is nearly always close to {@code ts}, so that its minimum and
+ *     maximum prune partitions
+ */
 record GeneratedTable(
-    String name, Model model, Map<ValueColumn, String> definitions, int bucketCount) {
+    String name,
+    Model model,
+    Map<ValueColumn, String> definitions,
+    int bucketCount,
+    ValueColumn clusteredColumn) {
   static final String DATABASE = "generated_tables";
   static final String NULL_FIELD = "\\N";
   static final int KEY_COUNT = 2_000;
+  private static final int ROWS_PER_OUTLIER = 20_000;
 
   enum Model {
     DUPLICATE,
@@ -35,7 +45,12 @@ record GeneratedTable(
                   chooseAlternative(random, column.types),
                   model == Model.AGGREGATE ? chooseAlternative(random, column.aggregations) : ""));
     }
-    return new GeneratedTable(name, model, definitions, random.nextInt(1, 4));
+    return new GeneratedTable(
+        name,
+        model,
+        definitions,
+        random.nextInt(1, 4),
+        random.nextBoolean() ? ValueColumn.SEEN : ValueColumn.EPOCH);
   }
 
   String getQualifiedName() {
@@ -50,7 +65,8 @@ record GeneratedTable(
     return """
     CREATE TABLE %s%s (id BIGINT, ts DATETIME NOT NULL, %s) %s KEY (id, ts)
     PARTITION BY RANGE (ts) (PARTITION p0 VALUES LESS THAN ('2026-03-08 07:10:00'),
-      PARTITION p1 VALUES LESS THAN ('2026-03-09 00:00:00'))
+      PARTITION p1 VALUES LESS THAN ('2026-03-08 08:00:00'),
+      PARTITION p2 VALUES LESS THAN ('2026-03-09 00:00:00'))
     DISTRIBUTED BY HASH (id) BUCKETS %d %s
     """
         .formatted(
@@ -65,7 +81,7 @@ record GeneratedTable(
   }
 
   /** Returns CSV lines of the key and {@code columns}. Keys can repeat, and id can be NULL. */
-  static String generateRows(int rowCount, List<ValueColumn> columns, RandomGenerator random) {
+  String generateRows(int rowCount, List<ValueColumn> columns, RandomGenerator random) {
     // Half of the writes use few keys, so that consecutive versions change the same rows.
     int keyCount = rowCount < KEY_COUNT && random.nextBoolean() ? 30 : KEY_COUNT;
     return Stream.generate(() -> generateRow(random.nextInt(keyCount), columns, random))
@@ -73,13 +89,19 @@ record GeneratedTable(
         .collect(joining("\n"));
   }
 
-  private static String generateRow(int id, List<ValueColumn> columns, RandomGenerator random) {
+  private String generateRow(int id, List<ValueColumn> columns, RandomGenerator random) {
     StringJoiner row = new StringJoiner(",");
     row.add(id % 100 == 0 ? NULL_FIELD : Integer.toString(id));
-    row.add(ValueColumn.formatTime(id * 1_230L % ValueColumn.TIME_SPAN_SECONDS));
+    long offsetSeconds = id * 1_230L % ValueColumn.TIME_SPAN_SECONDS;
+    row.add(ValueColumn.SEEN.formatTime(offsetSeconds));
     for (ValueColumn column : columns) {
-      boolean isNull = column != ValueColumn.EPOCH && random.nextInt(8) == 0;
-      row.add(isNull ? NULL_FIELD : column.generateValue(random));
+      if (column != ValueColumn.EPOCH && random.nextInt(8) == 0) {
+        row.add(NULL_FIELD);
+      } else if (column == clusteredColumn && random.nextInt(ROWS_PER_OUTLIER) > 0) {
+        row.add(column.formatTime(offsetSeconds + random.nextInt(3) * 30L));
+      } else {
+        row.add(column.generateValue(random));
+      }
     }
     return row.toString();
   }

@@ -41,7 +41,11 @@ record TableWriter(GeneratedTable table, CoordinatorClient client, RandomGenerat
     RECOVER_PARTITION,
     RECOVER_TABLE,
     OVERWRITE,
-    SWAP_TABLE
+    SWAP_TABLE;
+
+    boolean replacesPartitions() {
+      return this == TRUNCATE_PARTITION || this == OVERWRITE;
+    }
   }
 
   void createTable() {
@@ -144,16 +148,14 @@ record TableWriter(GeneratedTable table, CoordinatorClient client, RandomGenerat
     headers.put("columns", formatColumnNames(columns));
     JsonNode reply =
         client.sendStreamLoad(
-            DATABASE,
-            table.name(),
-            headers,
-            GeneratedTable.generateRows(rowCount, columns, random));
+            DATABASE, table.name(), headers, table.generateRows(rowCount, columns, random));
     checkSuccess(reply, "Status");
     return reply;
   }
 
   private String generateTuples(int rowCount) {
-    return GeneratedTable.generateRows(rowCount, ALL_COLUMNS, random)
+    return table
+        .generateRows(rowCount, ALL_COLUMNS, random)
         .lines()
         .map(row -> "('" + row.replace(",", "','") + "')")
         .collect(joining(","))

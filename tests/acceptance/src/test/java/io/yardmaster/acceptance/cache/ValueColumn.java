@@ -41,9 +41,12 @@ enum ValueColumn {
     return options.get(random.nextInt(options.size()));
   }
 
-  static String formatTime(long offsetSeconds) {
-    return TIME_FORMAT.format(
-        LocalDateTime.ofEpochSecond(FIRST_EPOCH_SECOND + offsetSeconds, 0, ZoneOffset.UTC));
+  /** Requires {@link #SEEN} or {@link #EPOCH}. */
+  String formatTime(long offsetSeconds) {
+    long epochSecond = FIRST_EPOCH_SECOND + offsetSeconds;
+    return this == EPOCH
+        ? Long.toString(epochSecond)
+        : TIME_FORMAT.format(LocalDateTime.ofEpochSecond(epochSecond, 0, ZoneOffset.UTC));
   }
 
   String getName() {
@@ -59,8 +62,7 @@ enum ValueColumn {
       case PRICE -> random.nextInt(50) == 0 ? "-9999999999999.99" : random.nextInt(-20, 20) + ".05";
       case RATIO -> chooseAlternative(random, "0.0|-0.0|0.25|-1.5|3|1024.75");
       case STATUS -> chooseAlternative(random, "open|Open|open |lost||é|日本");
-      case SEEN -> formatTime(generateOffsetSeconds(random));
-      case EPOCH -> Long.toString(FIRST_EPOCH_SECOND + generateOffsetSeconds(random));
+      case SEEN, EPOCH -> formatTime(generateOffsetSeconds(random));
     };
   }
 
