@@ -19,13 +19,21 @@ public final class FragmentTemplate implements Stage.PlanFactory {
   private final List<PlanNode> encodedNodes = new ArrayList<>();
   private final List<Stage> sources = new ArrayList<>();
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
+  private final Function<PhysicalPlan.TableScan, List<PartitionScan>> partitionSelector;
   private List<PartitionScan> partitions = List.of();
   private List<Expr> scanConjuncts = List.of();
 
-  /** Encodes {@code root} and what is below it in the same fragment. */
+  /**
+   * Encodes {@code root} and what is below it in the same fragment.
+   *
+   * @param partitionSelector returns the partitions that a scan reads, and at least one
+   */
   public FragmentTemplate(
-      PhysicalPlan root, Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows) {
+      PhysicalPlan root,
+      Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows,
+      Function<PhysicalPlan.TableScan, List<PartitionScan>> partitionSelector) {
     this.broadcastRows = broadcastRows;
+    this.partitionSelector = partitionSelector;
     appendNode(root);
   }
 
@@ -109,7 +117,7 @@ public final class FragmentTemplate implements Stage.PlanFactory {
             yield operator;
           }
           case PhysicalPlan.TableScan scan -> {
-            partitions = scan.partitions();
+            partitions = partitionSelector.apply(scan);
             scanConjuncts = scan.getConjuncts();
             yield PlanNode.newBuilder()
                 .setScan(PlanNodes.encodeScan(scan.scan().columns(), scanConjuncts));
@@ -118,7 +126,7 @@ public final class FragmentTemplate implements Stage.PlanFactory {
               PlanNode.newBuilder().setValues(broadcastRows.apply(broadcast));
           case PhysicalPlan.Exchange exchange -> {
             sources.add(
-                new FragmentTemplate(exchange.input(), broadcastRows)
+                new FragmentTemplate(exchange.input(), broadcastRows, partitionSelector)
                     .createStage(exchange.output()));
             yield PlanNode.newBuilder()
                 .setExchange(PlanNode.Exchange.newBuilder().addAllTypes(exchange.getTypes()));

@@ -109,7 +109,8 @@ public final class DistributedQueryExecutor implements QueryExecutor {
     FragmentTemplate template =
         new FragmentTemplate(
             gather.input(),
-            broadcast -> PlanNode.Values.newBuilder().addAllTypes(broadcast.getTypes()).build());
+            broadcast -> PlanNode.Values.newBuilder().addAllTypes(broadcast.getTypes()).build(),
+            PhysicalPlan.TableScan::partitions);
     return CacheMode.selectMode(template, services.resultCache() != null, isHeavy).describeMode();
   }
 }

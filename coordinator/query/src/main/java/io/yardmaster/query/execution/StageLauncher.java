@@ -2,6 +2,7 @@ package io.yardmaster.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.UnionAllOperator;
@@ -10,6 +11,7 @@ import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.cache.CachedStage;
 import io.yardmaster.query.cache.PartitionSource;
+import io.yardmaster.query.cache.RangePruner;
 import io.yardmaster.query.dispatch.FragmentTemplate;
 import io.yardmaster.query.dispatch.Stage;
 import io.yardmaster.query.dispatch.StageOutput;
@@ -71,12 +73,19 @@ final class StageLauncher {
    */
   Operator openStage(
       PhysicalPlan.Gather gather, GatheredBytes bytes, @Nullable StateMerge stateMerge) {
+    Multiset<PartitionSource> sources = EnumMultiset.create(PartitionSource.class);
     FragmentTemplate template =
         new FragmentTemplate(
-            gather.input(), broadcast -> requireNonNull(broadcastRows.get(broadcast)));
+            gather.input(),
+            broadcast -> requireNonNull(broadcastRows.get(broadcast)),
+            scan -> {
+              List<PartitionScan> selected = prunePartitions(scan, gather.input());
+              sources.add(PartitionSource.PRUNED, scan.partitions().size() - selected.size());
+              return selected;
+            });
     CacheMode mode = CacheMode.selectMode(template, cacheReaders != null, isHeavy);
+    profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
     if (mode instanceof CacheMode.Uncached) {
-      profile.addCacheUse(gather, mode::describeMode);
       return bytes.countBatches(
           isPreview(template)
               ? openInGrowingSteps(template)
@@ -90,16 +99,26 @@ final class StageLauncher {
             resources,
             createCaller(template, bytes, stateMerge));
     Operator rows = stage.openRows();
-    Multiset<PartitionSource> sources = stage.countSources();
-    profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
+    sources.addAll(stage.countSources());
     return rows;
   }
 
   static boolean isPreview(FragmentTemplate template) {
     return !template.hasExchange()
         && template.getPartitions().size() > 1
-        && template.getRoot() instanceof PhysicalPlan.Operation(LogicalPlan.Sort sort, _)
+        && isUnorderedLimit(template.getRoot());
+  }
+
+  private static boolean isUnorderedLimit(PhysicalPlan node) {
+    return node instanceof PhysicalPlan.Operation(LogicalPlan.Sort sort, _)
         && sort.keys().isEmpty();
+  }
+
+  private List<PartitionScan> prunePartitions(PhysicalPlan.TableScan scan, PhysicalPlan stageRoot) {
+    return cacheReaders == null
+        ? scan.partitions()
+        : new RangePruner(cacheReaders, resources.getControl(), scan, isUnorderedLimit(stageRoot))
+            .selectPartitions();
   }
 
   private CachedStage.Caller createCaller(

@@ -3,6 +3,8 @@ package io.yardmaster.query.pruning;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.Partition;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 
 /**
@@ -33,6 +35,13 @@ public record PartitionScan(
       rowCount += partition.estimateRowsPerTablet() * partition.buckets.size();
     }
     return rowCount;
+  }
+
+  /** Removes {@code implied}, which every row satisfies, from the required conjuncts. */
+  PartitionScan withoutConjuncts(List<Expr> implied) {
+    List<Expr> remaining = new ArrayList<>(conjuncts);
+    remaining.subList(0, conjuncts.size() - impliedConjunctCount).removeAll(new HashSet<>(implied));
+    return new PartitionScan(partition, buckets, remaining, impliedConjunctCount);
   }
 
   public boolean hasPrunedBuckets() {

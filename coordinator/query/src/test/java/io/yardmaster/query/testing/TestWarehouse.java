@@ -35,7 +35,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -188,14 +190,19 @@ public final class TestWarehouse {
 
   /** Loads rows of small values and some NULLs, as one new version of each partition they touch. */
   public void loadRandomRows(Table table, int rowCount, RandomGenerator random) {
+    loadRows(table, rowCount, column -> createRandomValue(column == ID ? 40 : 9, random), random);
+  }
+
+  /** Loads one row, which has a value for each column. */
+  public void loadRow(Table table, @Nullable Long... values) {
+    loadRows(table, 1, column -> Vector.of(Types.BIGINT, (Object) values[column]), new Random(1));
+  }
+
+  private void loadRows(
+      Table table, int rowCount, IntFunction<Vector> valueByColumn, RandomGenerator random) {
     Map<Long, Integer> rowCountsByPartitionId = new TreeMap<>();
     for (int index = 0; index < rowCount; index++) {
-      Batch row =
-          Batch.createLazy(
-                  1,
-                  COLUMN_NAMES.size(),
-                  column -> createRandomValue(column == ID ? 40 : 9, random))
-              .compact();
+      Batch row = Batch.createLazy(1, COLUMN_NAMES.size(), valueByColumn).compact();
       Partition partition = findPartition(table, row);
       List<Integer> distributionColumns = table.definition().getDistribution().getColumnIdsList();
       int bucketCount = partition.layout().getBucketCount();

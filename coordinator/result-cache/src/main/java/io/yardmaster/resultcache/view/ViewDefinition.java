@@ -30,18 +30,28 @@ public final class ViewDefinition {
   /** The truncation that queries ask for, before its reserve has grown. */
   private final @Nullable Truncation initialTruncation;
 
+  private final boolean isCumulative;
   private final RowLayout layout;
   private final List<PlanNode> queryPlan;
   private final HashCode fingerprint;
 
   ViewDefinition(ViewQuery query, @Nullable Truncation truncation) {
+    this(query, truncation, /* isCumulative= */ false);
+  }
+
+  private ViewDefinition(ViewQuery query, @Nullable Truncation truncation, boolean isCumulative) {
+    this.isCumulative = isCumulative;
     this.query = query.pruneColumns();
     this.truncation = truncation;
     this.initialTruncation = truncation;
     layout = RowLayout.create(this.query.keys(), this.query.measures());
     queryPlan = this.query.createPlan();
     Hasher hasher =
-        Hashing.sha256().newHasher().putInt(query.leadingKeyCount()).putBoolean(truncation != null);
+        Hashing.sha256()
+            .newHasher()
+            .putInt(query.leadingKeyCount())
+            .putBoolean(isCumulative)
+            .putBoolean(truncation != null);
     if (truncation != null) {
       hasher
           .putInt(truncation.limit())
@@ -63,6 +73,12 @@ public final class ViewDefinition {
     this.layout = original.layout;
     this.queryPlan = original.queryPlan;
     this.fingerprint = original.fingerprint;
+    this.isCumulative = original.isCumulative;
+  }
+
+  /** Returns a view that ignores removed rows, as that of a {@link ValueRange} does. */
+  static ViewDefinition createCumulative(ViewQuery query) {
+    return new ViewDefinition(query, null, /* isCumulative= */ true);
   }
 
   /** Identifies the view among those of one partition. */
@@ -135,6 +151,10 @@ public final class ViewDefinition {
 
   ViewDefinition growReserve(int seriesCount) {
     return new ViewDefinition(this, requireNonNull(truncation).growReserve(seriesCount));
+  }
+
+  boolean isCumulative() {
+    return isCumulative;
   }
 
   RowLayout getLayout() {

@@ -54,7 +54,7 @@ public final class ViewState {
       List<Batch> removedRows, List<Batch> addedRows, MemoryPool memory) {
     RowLayout layout = definition.getLayout();
     List<Batch> changes = evaluateChanges(addedRows, memory);
-    for (Batch retracted : evaluateChanges(removedRows, memory)) {
+    for (Batch retracted : evaluateChanges(definition.isCumulative() ? List.of() : removedRows, memory)) {
       if (!layout.isInvertible()) {
         return null;
       }
@@ -121,9 +121,11 @@ public final class ViewState {
     return output.toByteArray();
   }
 
-  /** Returns whether this and {@code other}, a state of the same view, can stem from equal rows. */
+  /** Returns whether this and {@code other}, a fresh scan of its view, can stem from equal rows. */
   public boolean isConsistentWith(ViewState other) {
-    return StateComparison.areConsistent(this, other);
+    return definition.isCumulative()
+        ? ValueRange.readState(this).containsRange(ValueRange.readState(other))
+        : StateComparison.areConsistent(this, other);
   }
 
   List<SortedRun> getRuns() {

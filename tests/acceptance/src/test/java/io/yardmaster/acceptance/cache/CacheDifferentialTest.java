@@ -1,19 +1,18 @@
 package io.yardmaster.acceptance.cache;
 
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ObjectArrays;
 import io.yardmaster.acceptance.cache.TableWriter.Ddl;
 import io.yardmaster.cli.Main;
-import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -45,7 +44,11 @@ class CacheDifferentialTest {
   private record Schedule(
       int panelsPerTable, int roundCount, int queriesPerRound, int roundsPerFault) {}
 
-  private final TestCluster testCluster = TestCluster.builder().setNodeCount(3).putCoordinatorSetting("tablet_version_counters", "false").start();
+  private final TestCluster testCluster =
+      TestCluster.builder()
+          .setNodeCount(3)
+          .putCoordinatorSetting("tablet_version_counters", "false")
+          .start();
   private final LocalCluster cluster = testCluster.getCluster();
   private final AnswerComparer.Counters counters = new AnswerComparer.Counters();
   private long advanceCount;
@@ -105,16 +108,19 @@ class CacheDifferentialTest {
   }
 
   /** Loads tables in the previous coordinator's layout, and has new coordinators adopt them. */
-  private void addAdoptedTables(GeneratedWorkload workload) throws IOException { workload.addTables();
+  private void addAdoptedTables(GeneratedWorkload workload) throws IOException {
+    workload.addTables();
     String manifestFile = cluster.getDirectory().path().resolve("manifest.jsonl").toString();
     runCommand("export", "--output", manifestFile);
-    for (Member coordinator : cluster.getCoordinators()) { Files.writeString(coordinator.configFile(), "tablet_version_counters=true\n", StandardOpenOption.APPEND); }
-testCluster.replaceCoordinators();
+    for (Member coordinator : cluster.getCoordinators()) {
+      Files.writeString(
+          coordinator.configFile(), "tablet_version_counters=true\n", StandardOpenOption.APPEND);
+    }
+    testCluster.replaceCoordinators();
     runCommand("adopt", "fence", "--manifest", manifestFile);
     runCommand("adopt", "run", "--manifest", manifestFile);
     cluster.start();
     testCluster.getClient(0).executeSql("ALTER SYSTEM FINALIZE CUTOVER");
-    
   }
 
   private void runCommand(String... arguments) {

@@ -1,0 +1,87 @@
+package io.yardmaster.query.pruning;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.resultcache.view.ValueRange;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Prunes the partitions of one scan by their {@link ValueRange} of one column. Immutable. */
+public final class RangeFilter {
+  private static final List<ColumnBounds> ONLY_NULL =
+      List.of(new ColumnBounds(null, null, ColumnBounds.UpperEnd.INCLUSIVE));
+
+  private final Column column;
+  private final List<Expr> conjuncts;
+  private final BoundsMatcher matcher;
+
+  private RangeFilter(Column column, int columnIndex, List<Expr> conjuncts) {
+    this.column = column;
+    this.conjuncts = conjuncts;
+    this.matcher =
+        BoundsMatcher.compile(Expressions.createConjunction(conjuncts), List.of(columnIndex));
+  }
+
+  /**
+   * Returns a filter for each column that may correlate with the partition key: a date or time that
+   * {@code conjuncts} compare with a literal, or an integer that they limit to a range. Equalities
+   * on other types mostly select a category, which every partition has.
+   */
+  public static List<RangeFilter> listFilters(
+      Table table, List<Column> columns, List<Expr> conjuncts) {
+    BitSet columnIndexes = new BitSet();
+    conjuncts.forEach(conjunct -> addLimitedColumns(conjunct, columnIndexes));
+    List<Integer> partitionColumnIds = table.definition().getPartitioning().getColumnIdsList();
+    List<RangeFilter> filters = new ArrayList<>();
+    for (int index : columnIndexes.stream().toArray()) {
+      if (!partitionColumnIds.contains(columns.get(index).getColumnId())) {
+        List<Expr> ownConjuncts = new ArrayList<>(conjuncts);
+        ownConjuncts.removeIf(conjunct -> !ColumnUsage.usesColumn(conjunct, used -> used == index));
+        filters.add(new RangeFilter(columns.get(index), index, ownConjuncts));
+      }
+    }
+    return filters;
+  }
+
+  public Column getColumn() {
+    return column;
+  }
+
+  /** Returns {@code scan} without the conjuncts that {@code range} implies, or null for no rows. */
+  public @Nullable PartitionScan applyRange(PartitionScan scan, ValueRange range) {
+    return switch (matchRange(range)) {
+      case NONE -> null;
+      case UNKNOWN -> scan;
+      case ALL -> scan.withoutConjuncts(conjuncts);
+    };
+  }
+
+  private Match matchRange(ValueRange range) {
+    List<ColumnBounds> values =
+        List.of(new ColumnBounds(range.min(), range.max(), ColumnBounds.UpperEnd.INCLUSIVE));
+    return matcher.matchAlternatives(
+        range.mayHaveNull() ? List.of(values, ONLY_NULL) : List.of(values));
+  }
+
+  private static void addLimitedColumns(Expr predicate, BitSet columnIndexes) {
+    if (!(predicate instanceof Expr.Call call)) {
+      return;
+    }
+    if (call.function().equals("and") || call.function().equals("or")) {
+      call.arguments().forEach(argument -> addLimitedColumns(argument, columnIndexes));
+    }
+    Condition condition = Condition.parseCall(call);
+    if (condition != null && condition.operand() instanceof Expr.ColumnReference column) {
+      Condition.Comparison comparison = condition.comparison();
+      boolean isRange = comparison.acceptsLess() != comparison.acceptsGreater();
+      if (Types.isTemporal(column.type()) || (isRange && Types.isInteger(column.type()))) {
+        columnIndexes.set(column.index());
+      }
+    }
+  }
+}
