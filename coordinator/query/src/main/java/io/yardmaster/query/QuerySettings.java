@@ -11,6 +11,12 @@ public final class QuerySettings {
           16,
           1,
           "The most storage nodes that receive the rows of a shuffle.");
+  public static final Setting<Integer> SCAN_PARALLELISM =
+      Setting.ofInt(
+          "query_scan_parallelism",
+          4,
+          1,
+          "The most cores of a storage node that one large scan uses, less those that this coordinator's other large scans use there.");
   public static final Setting<Long> MAX_BROADCAST_BYTES =
       Setting.ofBytes(
           "query_max_broadcast_bytes",
@@ -47,6 +53,7 @@ public final class QuerySettings {
   public static final List<Setting<?>> ALL =
       List.of(
           SHUFFLE_WIDTH,
+          SCAN_PARALLELISM,
           MAX_BROADCAST_BYTES,
           MAX_GATHER_BYTES,
           RESULT_BUFFER_BYTES,

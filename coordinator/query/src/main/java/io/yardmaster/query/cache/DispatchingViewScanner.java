@@ -52,7 +52,7 @@ public final class DispatchingViewScanner implements ViewScanner {
                     + MIN_DETACHED_SCAN_TIMEOUT.toNanos()
                     + rowCount * TIMEOUT_NANOS_PER_ROW,
                 /* memoryLimitBytes= */ 0,
-                /* hedgingAllowed= */ false,
+                /* extraFragmentsAllowed= */ false,
                 new ReplicaFailures()));
   }
 

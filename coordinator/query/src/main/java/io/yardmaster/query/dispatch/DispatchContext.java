@@ -10,27 +10,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineNanos on the dispatcher's clock
  * @param memoryLimitBytes for each fragment; 0 leaves the limit to the node
- * @param hedgingAllowed false if the fragments are too costly to run on two replicas at once
+ * @param extraFragmentsAllowed whether a scan may be hedged and split, which costs work and saves
+ *     time
  * @param fragmentPermits requests the permit of each fragment of a scan; null if all start at once
  */
 public record DispatchContext(
     MetadataImage image,
     long deadlineNanos,
     long memoryLimitBytes,
-    boolean hedgingAllowed,
+    boolean extraFragmentsAllowed,
     ReplicaFailures failures,
     @Nullable Supplier<Permit> fragmentPermits) {
   public DispatchContext(
       MetadataImage image,
       long deadlineNanos,
       long memoryLimitBytes,
-      boolean hedgingAllowed,
+      boolean extraFragmentsAllowed,
       ReplicaFailures failures) {
-    this(image, deadlineNanos, memoryLimitBytes, hedgingAllowed, failures, null);
+    this(image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, null);
   }
 
   public DispatchContext withPacing(Supplier<Permit> permits) {
     return new DispatchContext(
-        image, deadlineNanos, memoryLimitBytes, hedgingAllowed, failures, permits);
+        image, deadlineNanos, memoryLimitBytes, extraFragmentsAllowed, failures, permits);
   }
 }

@@ -12,6 +12,7 @@ record DispatchServices(
     RandomGenerator random,
     NodeResponsiveness responsiveness,
     ReplicaSelector selector,
+    ScanSplitter splitter,
     HedgePolicy hedgePolicy,
     Counter fragmentCounter,
     Counter nodeSecondsCounter,

@@ -43,7 +43,7 @@ public record DispatchingTabletScanner(
             image,
             clock.nanoTime() + timeout.toNanos(),
             /* memoryLimitBytes= */ 0,
-            /* hedgingAllowed= */ true,
+            /* extraFragmentsAllowed= */ true,
             new ReplicaFailures());
 
     StageOutput output = dispatcher.startStage(stage, context);
@@ -70,7 +70,7 @@ public record DispatchingTabletScanner(
               if (fetched.isEmpty()) {
                 long scannedRowCount =
                     output.getStatistics().stream()
-                        .flatMap(List::stream)
+                        .flatMap(fragment -> fragment.operators().stream())
                         .mapToLong(OperatorStatistics::getScannedRowCount)
                         .sum();
                 return CompletableFuture.completedFuture(

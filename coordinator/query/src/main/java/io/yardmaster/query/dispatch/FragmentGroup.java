@@ -26,6 +26,7 @@ final class FragmentGroup implements Executor {
   private final Executor serialExecutor =
       MoreExecutors.newSequentialExecutor(MoreExecutors.directExecutor());
   private final List<RemoteFragment> fragments = new ArrayList<>();
+  private final List<Runnable> closeListeners = new ArrayList<>();
   private Consumer<YardmasterException> failureListener = _ -> {};
   private EventLoop.Cancellable nextCheck = () -> {};
   private boolean closed;
@@ -47,6 +48,10 @@ final class FragmentGroup implements Executor {
   /** Must be called before the first task. */
   void setFailureListener(Consumer<YardmasterException> listener) {
     failureListener = listener;
+  }
+
+  void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
   }
 
   @Override
@@ -92,6 +97,8 @@ final class FragmentGroup implements Executor {
     closed = true;
     nextCheck.cancel();
     fragments.forEach(RemoteFragment::cancel);
+    closeListeners.forEach(Runnable::run);
+    closeListeners.clear();
   }
 
   private void scheduleCheck(Duration delay, Runnable listener) {

@@ -27,6 +27,7 @@ public final class ReplicaFailures {
   private final Map<Long, String> reasonsByReplicaId = new ConcurrentHashMap<>();
 
   private volatile @Nullable String resendRefusal;
+  private volatile boolean hasExhaustedMemory;
 
   /** The same work on a second node is a retry. If that node fails too, the work is the suspect. */
   void addLostFragment(NodeScan scan, String address, long queryId) {
@@ -54,6 +55,14 @@ public final class ReplicaFailures {
     if (refusal != null) {
       throw new YardmasterException(ErrorCode.UNAVAILABLE, refusal);
     }
+  }
+
+  void recordExhaustedMemory() {
+    hasExhaustedMemory = true;
+  }
+
+  boolean hasExhaustedMemory() {
+    return hasExhaustedMemory;
   }
 
   void addNode(long nodeId, String reason) {

@@ -15,7 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a stage without exchanges: one fragment per node, each with its first page inline.
+ * Runs a stage without exchanges: one fragment per node unless {@link ScanSplitter} makes more,
+ * each with its first page inline.
  *
  * <p>A fragment that fails or is slow gets <i>replacements</i>, which read the same tablets at the
  * same versions on other replicas. Either the fragment or all its replacements reach the output,
@@ -39,6 +40,7 @@ final class ScanExecution {
   private final long pacingDeadlineNanos;
   private List<Attempt> rootAttempts = List.of();
   private int startedRootCount;
+  private boolean isSplit;
   private int answeredRootCount;
 
   /** The highest latency among the first half of the answers: the median, unless they are paced. */
@@ -59,7 +61,10 @@ final class ScanExecution {
   }
 
   void start() {
-    rootAttempts = createAttempts(TabletScan.listTablets(stage.partitions()), null, LongSet.of());
+
+    List<NodeScan> scans = assignTablets(TabletScan.listTablets(stage.partitions()), LongSet.of());
+    rootAttempts = createAttempts(services.splitter().splitScans(scans, group), null, LongSet.of());
+    isSplit = rootAttempts.size() > scans.size();
     startRoots();
     group.startChecks(this::hedgeStragglers);
     finishIfAnswered();
@@ -84,11 +89,14 @@ final class ScanExecution {
     }
   }
 
+  private List<NodeScan> assignTablets(List<TabletScan> tablets, LongSet excludedNodeIds) {
+    return services.selector().assignTablets(tablets, group.getContext(), excludedNodeIds);
+  }
+
   private List<Attempt> createAttempts(
-      List<TabletScan> tablets, @Nullable Attempt parent, LongSet excludedNodeIds) {
+      List<NodeScan> scans, @Nullable Attempt parent, LongSet excludedNodeIds) {
     List<Attempt> attempts = new ArrayList<>();
-    for (NodeScan scan :
-        services.selector().assignTablets(tablets, group.getContext(), excludedNodeIds)) {
+    for (NodeScan scan : scans) {
       attempts.add(new Attempt(group.createFragment(scan), parent, excludedNodeIds));
     }
     return attempts;
@@ -182,6 +190,12 @@ final class ScanExecution {
         if (replacements.isEmpty()) {
           retry();
         }
+      } else if (failure.getCode() == ErrorCode.MEMORY_LIMIT && isSplit) {
+        // Each fragment has its own hash tables, so the stage starts again with one per node.
+        group.getContext().failures().recordExhaustedMemory();
+        group.fail(
+            new YardmasterException(
+                ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()), failure));
       } else if (failure.getCode() != ErrorCode.MEMORY_LIMIT || !tryRecoverFromMemoryLimit()) {
         group.fail(failure);
       }
@@ -207,7 +221,7 @@ final class ScanExecution {
       LongSet nodeIds = new LongArraySet(excludedNodeIds);
       nodeIds.add(fragment.getScan().nodeId());
       try {
-        replacements = createAttempts(fragment.getScan().tablets(), this, nodeIds);
+        replacements = createReplacements(nodeIds);
       } catch (YardmasterException _) {
         return false;
       }
@@ -219,7 +233,7 @@ final class ScanExecution {
     /** Terminates, because each failure has ruled out at least one replica. */
     private void retry() {
       try {
-        replacements = createAttempts(fragment.getScan().tablets(), this, excludedNodeIds);
+        replacements = createReplacements(excludedNodeIds);
       } catch (YardmasterException refusal) {
         if (parent == null) {
           throw refusal;
@@ -229,6 +243,11 @@ final class ScanExecution {
       }
       services.retryCounter().increment();
       replacements.forEach(Attempt::start);
+    }
+
+    private List<Attempt> createReplacements(LongSet avoidedNodeIds) {
+      return createAttempts(
+          assignTablets(fragment.getScan().tablets(), avoidedNodeIds), this, avoidedNodeIds);
     }
 
     private void handleReplacementRefusal() {

@@ -35,6 +35,7 @@ public final class StageDispatcher {
             random,
             responsiveness,
             new ReplicaSelector(responsiveness, random),
+            new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
             meterRegistry.counter("yardmaster.query.fragments"),
             meterRegistry.counter("yardmaster.query.fragment.seconds"),
@@ -52,7 +53,7 @@ public final class StageDispatcher {
     if (stage.sources().isEmpty()) {
       group.execute(
           new ScanExecution(
-                  services, stage, group, output, hedgingEnabled && context.hedgingAllowed())
+                  services, stage, group, output, hedgingEnabled && context.extraFragmentsAllowed())
               ::start);
     } else {
       group.execute(

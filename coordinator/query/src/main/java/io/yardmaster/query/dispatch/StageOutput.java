@@ -20,11 +20,14 @@ import org.jspecify.annotations.Nullable;
  * that one. The public methods are thread-safe, but only one fetch may be outstanding.
  */
 public final class StageOutput implements AutoCloseable {
+  /** The statistics of a finished fragment, in the order of its plan. */
+  public record FragmentStatistics(long nodeId, List<OperatorStatistics> operators) {}
+
   private record BufferedPage(RemoteFragment fragment, Page page) {}
 
   private final FragmentGroup group;
   private final List<BufferedPage> bufferedPages = new ArrayList<>();
-  private final Queue<List<OperatorStatistics>> statistics = new ConcurrentLinkedQueue<>();
+  private final Queue<FragmentStatistics> statistics = new ConcurrentLinkedQueue<>();
   private @Nullable CompletableFuture<List<ColumnBatch>> pendingFetch;
   private @Nullable YardmasterException failure;
   private int unfinishedStreamCount;
@@ -57,7 +60,7 @@ public final class StageOutput implements AutoCloseable {
   }
 
   /** Returns the operator statistics of each finished fragment. */
-  public List<List<OperatorStatistics>> getStatistics() {
+  public List<FragmentStatistics> getStatistics() {
     return List.copyOf(statistics);
   }
 
@@ -81,7 +84,7 @@ public final class StageOutput implements AutoCloseable {
     bufferedPages.add(new BufferedPage(fragment, page));
     if (page.getLast()) {
       unfinishedStreamCount--;
-      statistics.add(page.getStatisticsList());
+      statistics.add(new FragmentStatistics(fragment.getScan().nodeId(), page.getStatisticsList()));
     } else {
       hasPausedStream = true;
     }

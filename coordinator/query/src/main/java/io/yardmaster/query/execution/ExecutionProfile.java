@@ -6,9 +6,11 @@ import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.plan.PlanPrinter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Knows where to find the statistics of each operator of one attempt, for EXPLAIN ANALYZE. */
@@ -45,12 +47,15 @@ final class ExecutionProfile {
     }
     IdentityHashMap<PhysicalPlan, List<OperatorStatistics>> remoteStatistics =
         new IdentityHashMap<>();
+    IdentityHashMap<PhysicalPlan, Set<Long>> storageNodeIds = new IdentityHashMap<>();
     for (RemoteStage stage : stages) {
-      for (List<OperatorStatistics> fragment : stage.output().getStatistics()) {
-        for (int index = 0; index < fragment.size(); index++) {
+      for (StageOutput.FragmentStatistics fragment : stage.output().getStatistics()) {
+        for (int index = 0; index < fragment.operators().size(); index++) {
+          PhysicalPlan node = stage.nodes().get(index);
           remoteStatistics
-              .computeIfAbsent(stage.nodes().get(index), _ -> new ArrayList<>())
-              .add(fragment.get(index));
+              .computeIfAbsent(node, _ -> new ArrayList<>())
+              .add(fragment.operators().get(index));
+          storageNodeIds.computeIfAbsent(node, _ -> new HashSet<>()).add(fragment.nodeId());
         }
       }
     }
@@ -58,7 +63,11 @@ final class ExecutionProfile {
         (node, fragments) ->
             annotations.put(
                 node,
-                " (fragments=%d %s)".formatted(fragments.size(), formatStatistics(fragments))));
+                " (fragments=%d nodes=%d %s)"
+                    .formatted(
+                        fragments.size(),
+                        storageNodeIds.getOrDefault(node, Set.of()).size(),
+                        formatStatistics(fragments))));
     return PlanPrinter.printPlan(
         plan,
         node -> cacheUses.getOrDefault(node, () -> "").get() + annotations.getOrDefault(node, ""));

@@ -191,7 +191,7 @@ final class RunningQuery implements QueryResult {
         image,
         control.getDeadlineNanos(),
         options.memoryLimitBytes(),
-        /* hedgingAllowed= */ !cost.isHeavy(),
+        /* extraFragmentsAllowed= */ !cost.isHeavy(),
         new ReplicaFailures());
   }
 }

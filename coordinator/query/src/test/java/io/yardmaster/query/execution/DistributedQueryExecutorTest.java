@@ -164,7 +164,7 @@ class DistributedQueryExecutorTest {
     assertThat(rows).isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
     assertThat(explainPlan(plan)).contains("Broadcast");
     assertThat(String.join("\n", result.describeExecution()))
-        .contains("Exchange HASH", "fragments=5 rows=" + rows.size());
+        .contains("Exchange HASH", "fragments=5 nodes=5 rows=" + rows.size());
   }
 
   @Test

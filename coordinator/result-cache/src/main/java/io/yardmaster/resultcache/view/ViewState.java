@@ -54,7 +54,8 @@ public final class ViewState {
       List<Batch> removedRows, List<Batch> addedRows, MemoryPool memory) {
     RowLayout layout = definition.getLayout();
     List<Batch> changes = evaluateChanges(addedRows, memory);
-    for (Batch retracted : evaluateChanges(definition.isCumulative() ? List.of() : removedRows, memory)) {
+    for (Batch retracted :
+        evaluateChanges(definition.isCumulative() ? List.of() : removedRows, memory)) {
       if (!layout.isInvertible()) {
         return null;
       }

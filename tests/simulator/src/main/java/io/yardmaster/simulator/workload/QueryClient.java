@@ -83,7 +83,7 @@ record QueryClient(Scheduler scheduler, Client client, ClientHistory history, Sc
                     image,
                     deadlineNanos,
                     /* memoryLimitBytes= */ 0,
-                    /* hedgingAllowed= */ true,
+                    /* extraFragmentsAllowed= */ true,
                     new ReplicaFailures()));
     Set<Long> partitionIds =
         table.partitions().getEntries().stream()
