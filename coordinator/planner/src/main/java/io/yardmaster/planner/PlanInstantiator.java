@@ -53,11 +53,12 @@ final class PlanInstantiator {
               instantiatePlan(project.input()),
               project.expressions().stream().map(folder::fold).toList());
       case Aggregate aggregate ->
-          new Aggregate(
-              instantiatePlan(aggregate.input()),
-              aggregate.groupColumns(),
-              aggregate.calls(),
-              aggregate.estimatedRowCount());
+          DeferredProjection.rewriteAggregate(
+              new Aggregate(
+                  instantiatePlan(aggregate.input()),
+                  aggregate.groupColumns(),
+                  aggregate.calls(),
+                  aggregate.estimatedRowCount()));
       case Join join ->
           new Join(
               join.kind(),
@@ -68,7 +69,8 @@ final class PlanInstantiator {
               join.estimatedRowCount());
       case Sort sort when sort.limit().equals(OptionalLong.of(0)) -> createEmpty(plan);
       case Sort sort ->
-          new Sort(instantiatePlan(sort.input()), sort.keys(), sort.offset(), sort.limit());
+          DeferredProjection.rewriteSort(
+              new Sort(instantiatePlan(sort.input()), sort.keys(), sort.offset(), sort.limit()));
       case UnionAll union ->
           new UnionAll(union.inputs().stream().map(this::instantiatePlan).toList());
       case Window window ->

@@ -13,6 +13,7 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,12 @@ final class ComparisonSimplifier {
         && call.arguments().getFirst() instanceof ColumnReference column
         && column.type().equals(Types.DATETIME)) {
       return compareWithDay(function, column, date);
+    }
+    TimeDifference difference = TimeDifference.tryParse(operand);
+    if (difference != null && constant.value() instanceof Long count) {
+      return Objects.requireNonNullElse(
+          difference.compareWithCount(function, count),
+          createComparison(function, operand, constant));
     }
     Expr source = findWidenedOperand(operand);
     if (source != null) {

@@ -4,6 +4,7 @@ import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Casts;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.sql.SqlLimits;
@@ -61,6 +62,15 @@ public final class ConstantFolder {
       case TemporalCasts.FUNCTION ->
           TemporalCasts.castValue(call.arguments().getFirst(), call.type(), timeZone.get());
       case HexLiterals.FUNCTION -> HexLiterals.toText(call);
+      // Only the dates count, so NOW() then gives the same plan for a whole day.
+      case "datediff" ->
+          simplifyCall(
+              Expressions.mapArguments(
+                  call,
+                  argument ->
+                      argument instanceof Constant time
+                          ? castConstant(time, Types.DATE)
+                          : argument));
       case "and" ->
           call.arguments().contains(Expressions.FALSE)
               ? Expressions.FALSE
@@ -69,11 +79,14 @@ public final class ConstantFolder {
           call.arguments().contains(Expressions.TRUE)
               ? Expressions.TRUE
               : Expressions.createDisjunction(removeAll(call.arguments(), Expressions.FALSE));
-      default ->
-          hasOnlyConstantArguments(call)
-              ? evaluateCall(call)
-              : ComparisonSimplifier.simplifyCall(call);
+      default -> simplifyCall(call);
     };
+  }
+
+  private static Expr simplifyCall(Expr.Call call) {
+    return hasOnlyConstantArguments(call)
+        ? evaluateCall(call)
+        : ComparisonSimplifier.simplifyCall(call);
   }
 
   /** Drops the branches that no row reaches, without folding them. */

@@ -27,8 +27,8 @@ public record AggregateCall(
     /** (STRING value, STRING separator) to STRING. The separator is the same in every row. */
     GROUP_CONCAT,
     /**
-     * (DOUBLE value, DOUBLE fraction) to DOUBLE, with linear interpolation. The fraction is from 0
-     * to 1 and the same in every row.
+     * (DOUBLE value, DOUBLE fraction, [BIGINT rowCount]) to DOUBLE, with linear interpolation. The
+     * fraction is from 0 to 1 and the same in every row.
      */
     PERCENTILE,
     /** Like PERCENTILE, but estimated in bounded memory if a group has many values. */

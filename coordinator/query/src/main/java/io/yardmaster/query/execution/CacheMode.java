@@ -37,7 +37,14 @@ sealed interface CacheMode {
   /** Returns the text that EXPLAIN appends to the stage's Gather. */
   default String describeMode() {
     return switch (this) {
-      case Incremental _ -> " cache=incremental";
+      case Incremental(StageViews views) ->
+          views
+              .findEmbeddedTime()
+              .map(
+                  time ->
+                      " cache=perLiteral reason='the time %s is inside an expression, so a run with another time is scanned'"
+                          .formatted(time.value()))
+              .orElse(" cache=incremental");
       case SingleVersion(String reason) -> " cache=singleVersion reason='%s'".formatted(reason);
       case Uncached(String reason) -> " cache=none reason='%s'".formatted(reason);
     };

@@ -167,6 +167,8 @@ final class RunningQuery implements QueryResult {
           throw e;
         }
       }
+      case YardmasterException e
+          when e.getCode() == ErrorCode.MEMORY_LIMIT && feedback.revokeEagerAggregations() -> {}
       case YardmasterException e -> {
         retryPolicy.awaitQueryRetry(e);
         if (e.getCode() == ErrorCode.REPLICA_UNAVAILABLE) {

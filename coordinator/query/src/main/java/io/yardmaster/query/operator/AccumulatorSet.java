@@ -101,7 +101,7 @@ final class AccumulatorSet {
     Accumulator accumulator =
         switch (call.kind()) {
           case PERCENTILE ->
-              new PercentileAccumulator(workspace, divideBuffer(workspace, allCalls));
+              new PercentileAccumulator(types.size(), workspace, divideBuffer(workspace, allCalls));
           case APPROXIMATE_PERCENTILE -> new DigestAccumulator();
           case SQUARED_DEVIATIONS -> new SquaredDeviationsAccumulator();
           default -> Accumulator.create(PlanNodes.encodeFunction(call.kind()), types);

@@ -67,6 +67,11 @@ final class GroupValues {
     return batch.getColumn(VALUE_COLUMN).getDouble(nextRow - 1);
   }
 
+  /** Requires that the column after the value is a row count. */
+  long getRowCount() {
+    return batch.getColumn(VALUE_COLUMN + 1).getLong(nextRow - 1);
+  }
+
   String getString() {
     return batch.getColumn(VALUE_COLUMN).getString(nextRow - 1);
   }

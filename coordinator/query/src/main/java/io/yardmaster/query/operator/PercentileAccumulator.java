@@ -11,16 +11,21 @@ import io.yardmaster.query.spill.Workspace;
 import java.util.Arrays;
 import java.util.List;
 
-/** The exact percentile of any number of values. Its arguments are the value and the fraction. */
+/**
+ * The exact percentile of any number of values. Its arguments are the value, the fraction, and
+ * optionally how many rows have the value.
+ */
 final class PercentileAccumulator implements Accumulator {
   private final GroupValues values;
+  private final boolean hasRowCounts;
   private long[] valueCounts = {};
   private double fraction;
 
-  PercentileAccumulator(Workspace workspace, long bufferBytes) {
+  PercentileAccumulator(int argumentCount, Workspace workspace, long bufferBytes) {
+    hasRowCounts = argumentCount > 2;
     values =
         new GroupValues(
-            List.of(Types.DOUBLE),
+            hasRowCounts ? List.of(Types.DOUBLE, Types.BIGINT) : List.of(Types.DOUBLE),
             ExternalSorter.createKeys(List.of(GroupValues.VALUE_COLUMN)),
             workspace,
             bufferBytes);
@@ -48,11 +53,11 @@ final class PercentileAccumulator implements Accumulator {
   public void addRows(int[] groups, Batch arguments) {
     for (int row = 0; row < groups.length; row++) {
       if (!arguments.getColumn(0).isNull(row)) {
-        valueCounts[groups[row]]++;
+        valueCounts[groups[row]] += hasRowCounts ? arguments.getColumn(2).getLong(row) : 1;
         fraction = arguments.getColumn(1).getDouble(row);
       }
     }
-    values.addRows(groups, arguments.selectColumns(List.of(0)));
+    values.addRows(groups, arguments.selectColumns(hasRowCounts ? List.of(0, 2) : List.of(0)));
   }
 
   @Override
@@ -76,9 +81,11 @@ final class PercentileAccumulator implements Accumulator {
     long upperIndex = (long) Math.ceil(position);
     double lower = 0;
     double upper = 0;
-    for (long index = 0; values.advanceInGroup(group); index++) {
-      lower = index == lowerIndex ? values.getDouble() : lower;
-      upper = index == upperIndex ? values.getDouble() : upper;
+    for (long index = 0;
+        values.advanceInGroup(group);
+        index += hasRowCounts ? values.getRowCount() : 1) {
+      lower = index <= lowerIndex ? values.getDouble() : lower;
+      upper = index <= upperIndex ? values.getDouble() : upper;
     }
     return interpolateValue(position, lower, upper);
   }

@@ -74,6 +74,7 @@ public final class Fragmenter {
     if (sort.limit().isEmpty()) {
       return distribute(sort.input(), false).gatherRows(null).addOperator(sort);
     }
+
     long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit().getAsLong());
     Sort partial = new Sort(sort.input(), sort.keys(), 0, OptionalLong.of(rowCount));
     return gatherBranches(
@@ -123,7 +124,7 @@ public final class Fragmenter {
           .addOperator(eager.merge());
     }
     if (!SplitAggregate.isSupportedByNodes(aggregate.calls())) {
-      return addAggregate(distribute(aggregate.input(), false).gatherRows(null), aggregate);
+      return aggregateOnCoordinator(distribute(aggregate.input(), false), aggregate);
     }
     List<LogicalPlan> branches = listUnionBranches(aggregate.input());
     if (branches.size() > 1) {
@@ -132,6 +133,18 @@ public final class Fragmenter {
           gatherBranches(branches, branch -> addAggregate(branch, split.partial())), split.merge());
     }
     return aggregateRows(distribute(aggregate.input(), isLarge), aggregate, isLarge);
+  }
+
+  /** Nodes count the values of percentiles, unless that has exceeded their memory. */
+  private Subplan aggregateOnCoordinator(Subplan input, Aggregate aggregate) {
+    if (!input.isDistributed()
+        || feedback.isLarge(aggregate)
+        || !SplitAggregate.canCountValues(aggregate)) {
+      return addAggregate(input.gatherRows(null), aggregate);
+    }
+    feedback.addEagerAggregation(aggregate);
+    SplitAggregate split = SplitAggregate.split(aggregate);
+    return addAggregate(addAggregate(input, split.partial()).gatherRows(null), split.merge());
   }
 
   private Subplan aggregateRows(Subplan input, Aggregate aggregate, boolean isLarge) {
@@ -170,12 +183,13 @@ public final class Fragmenter {
   }
 
   /**
-   * A DISTINCT call gives the partial step groups, so an empty input leaves no partial row. If the
-   * aggregate itself has no groups, its merge then returns NULL as the SUM of the partial counts.
+   * A DISTINCT call or a percentile gives the partial step groups, so an empty input leaves no
+   * partial row. If the aggregate itself has no groups, its merge then returns NULL as the SUM of
+   * the partial counts.
    */
   private static Subplan restoreZeroCounts(Subplan merged, Aggregate aggregate) {
     if (!aggregate.groupColumns().isEmpty()
-        || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+        || aggregate.calls().stream().noneMatch(SplitAggregate::groupsByArguments)) {
       return merged;
     }
     List<Expr> outputs = new ArrayList<>();

@@ -20,8 +20,9 @@ public final class SizeFeedback {
   private final List<LogicalPlan> eagerAggregates = new ArrayList<>();
 
   /**
-   * Rules out the aggregations below joins that the last plan had, and returns whether it had any.
-   * They also evaluate rows that the join drops, and an overflow in those must not fail the query.
+   * Rules out the aggregations below joins and percentiles that the last plan had, and returns
+   * whether it had any. They also evaluate rows that the join drops, and an overflow in those must
+   * not fail the query. Nor must the memory of their groups.
    */
   public boolean revokeEagerAggregations() {
     return largeOperators.addAll(eagerAggregates);

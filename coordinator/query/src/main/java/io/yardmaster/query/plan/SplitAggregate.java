@@ -1,8 +1,14 @@
 package io.yardmaster.query.plan;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.AggregateCall.Kind;
+import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
 import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -14,27 +20,34 @@ import org.jspecify.annotations.Nullable;
  * An aggregate in two steps, of which the first can run on any share of the rows.
  *
  * <p>The arguments of DISTINCT calls become group columns of the first step, which thereby removes
- * duplicates early, and the second step runs the DISTINCT call itself.
+ * duplicates early, and the second step runs the DISTINCT call itself. So do those of percentiles,
+ * whose second step takes the row count of each value.
  */
 public record SplitAggregate(Aggregate partial, Aggregate merge) {
   /** Returns whether storage nodes implement every call. */
   public static boolean isSupportedByNodes(List<AggregateCall> calls) {
-    for (AggregateCall call : calls) {
-      switch (call.kind()) {
-        case COUNT, SUM, MIN, MAX, MIN_BY, MAX_BY -> {}
-        default -> {
-          return false;
-        }
-      }
-    }
-    return true;
+    return Iterables.all(calls, SplitAggregate::isNodeCall);
   }
 
-  /** Splits an aggregate whose calls are all supported by nodes. */
+  /**
+   * Returns whether the only calls that nodes lack are percentiles of integers or decimals.
+   * Floating-point values rarely repeat, so counting them would save nothing.
+   */
+  static boolean canCountValues(Aggregate aggregate) {
+    return Iterables.all(
+        aggregate.calls(),
+        call ->
+            isNodeCall(call)
+                || (isPercentile(call)
+                    && aggregate.input() instanceof LogicalPlan.Project project
+                    && isExactNumber(project.expressions().get(call.arguments().getFirst()))));
+  }
+
+  /** Splits an aggregate whose calls are all supported by nodes, or are percentiles. */
   public static SplitAggregate split(Aggregate aggregate) {
     List<Integer> partialGroups = new ArrayList<>(aggregate.groupColumns());
     for (AggregateCall call : aggregate.calls()) {
-      if (isDuplicateSensitiveDistinct(call)) {
+      if (groupsByArguments(call)) {
         call.arguments().stream()
             .filter(column -> !partialGroups.contains(column))
             .forEach(partialGroups::add);
@@ -47,6 +60,12 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
       if (isDuplicateSensitiveDistinct(call)) {
         List<Integer> arguments = call.arguments().stream().map(partialGroups::indexOf).toList();
         mergeCalls.add(new AggregateCall(call.kind(), arguments, true, List.of(), call.type()));
+      } else if (isPercentile(call)) {
+        List<Integer> arguments =
+            new ArrayList<>(Lists.transform(call.arguments(), partialGroups::indexOf));
+        arguments.add(stateColumn);
+        partialCalls.add(createCall(Kind.COUNT, List.of(), Types.BIGINT));
+        mergeCalls.add(createCall(Kind.PERCENTILE, arguments, call.type()));
       } else if (hasKeyArgument(call)) {
         partialCalls.add(createCall(call.kind(), call.arguments(), call.type()));
         partialCalls.add(createKeyCall(call, aggregate));
@@ -90,6 +109,27 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
   /** Returns the column indexes from 0 up to, but without, {@code count}. */
   static List<Integer> listIndexes(int count) {
     return IntList.of(Batch.createRowRange(0, count));
+  }
+
+  static boolean groupsByArguments(AggregateCall call) {
+    return isDuplicateSensitiveDistinct(call) || isPercentile(call);
+  }
+
+  private static boolean isNodeCall(AggregateCall call) {
+    return switch (call.kind()) {
+      case COUNT, SUM, MIN, MAX, MIN_BY, MAX_BY -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean isPercentile(AggregateCall call) {
+    return !call.distinct()
+        && (call.kind() == Kind.PERCENTILE || call.kind() == Kind.APPROXIMATE_PERCENTILE);
+  }
+
+  private static boolean isExactNumber(Expr value) {
+    return !Expressions.containsNode(
+        value, node -> node instanceof Expr.ColumnReference && Types.isFloatingPoint(node.type()));
   }
 
   private static boolean isDuplicateSensitiveDistinct(AggregateCall call) {

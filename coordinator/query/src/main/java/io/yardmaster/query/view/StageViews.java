@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.operator.ValuesOperator;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class StageViews {
   private LogicalPlan.@Nullable Aggregate distinctMerge;
 
   private PhysicalPlan.@Nullable TableScan scan;
+  private @Nullable PhysicalPlan viewRoot;
   private @Nullable PartitionScan previousPartition;
   private List<ViewLookup> previousCandidates = List.of();
 
@@ -92,6 +95,11 @@ public final class StageViews {
   /** Returns the types of the rows of every candidate's answer. */
   public List<DataType> getAnswerTypes() {
     return answerTypes;
+  }
+
+  /** Returns a time literal whose next value will need other views. */
+  public Optional<Expr.Constant> findEmbeddedTime() {
+    return EmbeddedTimes.findFirst(requireNonNull(viewRoot));
   }
 
   public boolean hasUpperOperators() {
@@ -150,6 +158,7 @@ public final class StageViews {
     ViewInput input = ViewInput.ofScan(columns);
     while (!upperOperators.isEmpty()) {
       PhysicalPlan.Operation operation = upperOperators.removeFirst();
+      viewRoot = operation;
       switch (operation.operator()) {
         case LogicalPlan.Filter filter -> input = input.withFilter(filter.predicate());
         case LogicalPlan.Project project -> input = input.withProjection(project.expressions());

@@ -18,6 +18,7 @@ import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -131,6 +132,16 @@ class RangePrunerTest {
     buildRanges();
 
     plans.forEach(plan -> assertThat(runQuery(plan)).contains("prunedPartitions=179 "));
+  }
+
+  @Test
+  void explainDoesNotCallAPlanWithAnEmbeddedTimeIncremental() {
+    Expr age = createCall("subtract", Plans.createConstant(LAST_NOON), Plans.createColumn(TIME));
+    LogicalPlan plan =
+        sumWeights(new LogicalPlan.Project(scanTable(events), Collections.nCopies(4, age)));
+
+    assertThat(fixture.executor.explain(plan, warehouse.getImage()))
+        .anyMatch(line -> line.contains("cache=perLiteral reason='the time " + LAST_NOON));
   }
 
   private void buildRanges() {

@@ -30,6 +30,7 @@ class ViewPropertyTest {
       SELECT COUNT(grams), SUM(grams), AVG(price), SUM(grams > 5) FROM shipments WHERE %s
       SELECT status, COUNT(*), SUM(price), AVG(grams) FROM shipments WHERE %s GROUP BY status
       SELECT hub, customer, SUM(grams * 2), COUNT(seen) FROM shipments WHERE %s GROUP BY 1, 2
+      SELECT status, MEDIAN(customer), PERCENTILE(price, 0.9), MAX(grams) FROM shipments WHERE %s GROUP BY 1
       SELECT DISTINCT celsius, UPPER(status) FROM shipments WHERE %s
       SELECT MIN(seen), MAX(seen), MAX(status) FROM shipments WHERE %s
       SELECT hub, MIN(seen), MAX(price), MIN(celsius), SUM(grams) FROM shipments WHERE %s GROUP BY hub

@@ -5,6 +5,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.TimeLiterals;
 import io.yardmaster.resultcache.run.KeyComparison;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -27,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param end {@link Long#MAX_VALUE} without an upper bound
  */
 record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long start, long end) {
-  private static final long MICROS_PER_SECOND = 1_000_000;
-
-  /** Only a literal from the years 2001 to 2096 counts as a time. */
-  private static final long MIN_EPOCH_SECOND = 1_000_000_000;
-
-  private static final long MAX_EPOCH_SECOND = 4_000_000_000L;
 
   /**
    * A window within this many panes reads them all by exact time. Each would become an edge soon,
@@ -114,20 +109,19 @@ record TimeWindow(List<Expr> conjuncts, Expr time, long unitsPerSecond, long sta
       return null;
     }
     long literal = comparison.encodeLiterals().getLong(0);
-    for (long unit = isInteger ? 1 : MICROS_PER_SECOND; unit <= MICROS_PER_SECOND; unit *= 1000) {
-      if (literal / unit >= MIN_EPOCH_SECOND
-          && literal / unit < MAX_EPOCH_SECOND
-          && literal < Types.getMaxLong(time.type())) {
-        boolean isBeforeBound =
-            comparison.kind() == KeyComparison.Kind.GREATER
-                || comparison.kind() == KeyComparison.Kind.LESS_OR_EQUAL;
-        long bound = isBeforeBound ? literal + 1 : literal;
-        return comparison.isLowerBound()
-            ? new TimeWindow(List.of(conjunct), time, unit, bound, Long.MAX_VALUE)
-            : new TimeWindow(List.of(conjunct), time, unit, Long.MIN_VALUE, bound);
-      }
+    long unit = TimeLiterals.findUnitsPerSecond(literal).orElse(0);
+    if (unit == 0
+        || (!isInteger && unit != TimeLiterals.MICROS_PER_SECOND)
+        || literal == Types.getMaxLong(time.type())) {
+      return null;
     }
-    return null;
+    boolean isBeforeBound =
+        comparison.kind() == KeyComparison.Kind.GREATER
+            || comparison.kind() == KeyComparison.Kind.LESS_OR_EQUAL;
+    long bound = isBeforeBound ? literal + 1 : literal;
+    return comparison.isLowerBound()
+        ? new TimeWindow(List.of(conjunct), time, unit, bound, Long.MAX_VALUE)
+        : new TimeWindow(List.of(conjunct), time, unit, Long.MIN_VALUE, bound);
   }
 
   private boolean hasStart() {

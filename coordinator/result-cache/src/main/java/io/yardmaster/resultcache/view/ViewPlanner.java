@@ -11,6 +11,7 @@ import io.yardmaster.protocol.PlanNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,13 @@ public final class ViewPlanner {
           deferLookup(new FilterSplit(allConjuncts, List.of()), null, PANE_DURATION, List.of()));
     }
     return Lists.transform(candidates, Supplier::get);
+  }
+
+  /** Returns the part of {@code conjunct} that even the most general view evaluates. */
+  public static Optional<Expr> findViewPart(Expr conjunct) {
+    return canPullUp(conjunct)
+        ? Optional.ofNullable(LiteralComparison.tryParse(conjunct)).map(LiteralComparison::operand)
+        : Optional.of(conjunct);
   }
 
   private Supplier<ViewLookup> deferLookup(

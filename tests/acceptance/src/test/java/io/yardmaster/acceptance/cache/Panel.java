@@ -47,13 +47,14 @@ record Panel(String template) {
                   measures := {measure}|{measure}, {measure}|count(*), {measure}, {measure}
                   measure := count(*)|count({column})|sum({number})|sum({number})|avg({number})|min({column})|max({column})\
                   |count(DISTINCT {column})|{rare}
-                  rare := sum(ratio)|sum(DISTINCT hub)|min_by(nullif(weight % 3, 0), weight)|max_by(minute(seen), seen)|count(DISTINCT hub, status)
+                  rare := percentile({number}, 0.9)|sum(ratio)|sum(DISTINCT hub)|min_by(nullif(weight % 3, 0), weight)|max_by(minute(seen), seen)|count(DISTINCT hub, status)
                   operator := <|<=|>|>=
                   filter := hub = ?hub|hub {in} (?hub, ?hub)|stops IN (?stops, NULL)|status = '?status'|status {operator} '?status'\
                   |weight {operator} ?weight|price {operator} ?price|ratio {operator} ?ratio|ratio = ?ratio|hub {operator} ?ratio\
                   |(hub = ?hub OR status <> '?status')|{column} IS NOT NULL|stops <=> ?stops|id IN (?hub, 7)|coalesce(stops, hub) = ?hub
                   window := ts {operator} '?seen'|seen {operator} '?seen'|ts BETWEEN '?seen' AND '?seen' + INTERVAL 1 HOUR\
-                  |seen > '?seen' - INTERVAL 1 HOUR AND seen < '?seen'|epoch >= ?epoch - 3600 AND epoch <= ?epoch|unix_timestamp(seen) > ?epoch
+                  |seen > '?seen' - INTERVAL 1 HOUR AND seen < '?seen'|epoch >= ?epoch - 3600 AND epoch <= ?epoch|unix_timestamp(seen) > ?epoch\
+                  |epoch {operator} ?epoch|timestampdiff(MINUTE, seen, '?seen') {operator} 20|(seen > '?seen' OR seen IS NULL)
                   """));
 
   static Panel generate(GeneratedTable table, RandomGenerator random) {
