@@ -61,7 +61,7 @@ class CacheDifferentialTest {
 
   @Test
   void cachedAnswersEqualScans() throws IOException {
-    runRounds(new Schedule(4, 7, 300, 6));
+    runRounds(new Schedule(4, 10, 240, 6));
   }
 
   @Test

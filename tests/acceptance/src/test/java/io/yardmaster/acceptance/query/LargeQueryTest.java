@@ -80,7 +80,7 @@ class LargeQueryTest {
           statement,
           "percentile_approx",
           rowCount,
-          "SELECT count_if(round(a * 100 / n) = 50 AND round(b * 100 / n) = 90 AND round(c * 100 / n) = 99) FROM (SELECT percentile_approx(time, 0.5) a, percentile_approx(time, 0.9) b, percentile_approx(time, 0.99) c, max(time) n FROM scans GROUP BY hub) t",
+          "SELECT count_if(round(a * 100 / n) = 50 AND round(b * 100 / n) = 90 AND round(c * 100 / n) = 99) FROM (SELECT percentile_approx(seconds, 0.5) a, percentile_approx(time, 0.9) b, percentile_approx(time, 0.99) c, max(time) n FROM scans GROUP BY hub) t",
           HUB_COUNT);
       checkSortedExport(statement, rowCount);
       statement.execute("DROP DATABASE large_queries FORCE");
@@ -98,11 +98,11 @@ class LargeQueryTest {
         "INSERT INTO digits VALUES "
             + IntStream.range(0, 1_000).mapToObj("(%d)"::formatted).collect(joining(",")));
     statement.execute(
-        "CREATE TABLE scans (scanner INT, shipment BIGINT, time BIGINT, hub INT, status VARCHAR(8)) DUPLICATE KEY(scanner) DISTRIBUTED BY HASH(scanner) BUCKETS 8 PROPERTIES ('replication_num' = '1')");
+        "CREATE TABLE scans (scanner INT, shipment BIGINT, time BIGINT, hub INT, status VARCHAR(8), seconds DOUBLE) DUPLICATE KEY(scanner) DISTRIBUTED BY HASH(scanner) BUCKETS 8 PROPERTIES ('replication_num' = '1')");
     statement.execute(
         """
         INSERT INTO scans
-        SELECT t * 48271 %% 2147483647 %% 100003, t %% %1$d, t, t %% %2$d, concat('s', t DIV %1$d)
+        SELECT t * 48271 %% 2147483647 %% 100003, t %% %1$d, t, t %% %2$d, concat('s', t DIV %1$d), t
         FROM (SELECT a.n * 100000 + b.n * 1000 + c.n t FROM digits a, digits b, digits c WHERE a.n < %3$d AND b.n < 100) times
         """
             .formatted(rowCount / SCANS_PER_SHIPMENT, HUB_COUNT, rowCount / 100_000));
