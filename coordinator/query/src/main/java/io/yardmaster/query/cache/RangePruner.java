@@ -97,6 +97,11 @@ public final class RangePruner {
     }
     // A lone miss is mostly the partition that gets the loads, which the query reads anyway.
     boolean awaitsBuilds = misses.size() > 1;
+    if (awaitsBuilds) {
+      var _ =
+          control.awaitResult(
+              reader.exchangeHistory(candidates.getFirst(), misses.getFirst().tablets));
+    }
     for (PartitionRead partition : misses) {
       partition.read = reader.handleMiss(candidates, partition.tablets, awaitsBuilds);
     }
