@@ -26,7 +26,7 @@ class RangePruningTest {
 
   @Test
   void followsUpdates() {
-    createTable("UNIQUE", "");
+    createTable("UNIQUE", "DEFAULT '500'");
 
     database.loadRows("t", "1,1,101", "partial_columns:true", "columns:id,shift,kg");
     assertCountAndPruning(1, 3);
@@ -48,14 +48,14 @@ class RangePruningTest {
     assertCountAndPruning(2, 2);
   }
 
-  private void createTable(String keyModel, String aggregation) {
+  private void createTable(String keyModel, String valueAttributes) {
     database.executeSql(
         """
-        CREATE TABLE $db.t (id INT, shift INT, kg BIGINT %2$s DEFAULT '500', stops BIGINT %2$s)
+        CREATE TABLE $db.t (id INT, shift INT, kg BIGINT %2$s, stops BIGINT %2$s)
         %1$s KEY (id, shift) PARTITION BY RANGE (shift) (FROM (0) TO (4) INTERVAL 1)
         DISTRIBUTED BY HASH (id) BUCKETS 1
         """
-            .formatted(keyModel, aggregation));
+            .formatted(keyModel, valueAttributes));
     database.loadRows("t", "1,0,60,0\n1,1,60,0\n1,2,60,0\n1,3,60,0");
     Polling.requireWithin(
         Duration.ofSeconds(30),

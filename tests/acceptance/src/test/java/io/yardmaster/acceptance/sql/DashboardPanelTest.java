@@ -90,7 +90,8 @@ class DashboardPanelTest {
         .filter(line -> line.contains("Gather"))
         .allMatch(
             line ->
-                line.matches(".* cache=incremental maintainedPartitions=\\d+(?!.*Partitions=).*"));
+                line.matches(
+                    ".* cache=incremental( prunedPartitions=1)? maintainedPartitions=\\d+(?!.*Partitions=).*"));
   }
 
   private static String explainPanel(Connection connection, String sql) {
