@@ -44,13 +44,9 @@ class CacheDifferentialTest {
   private record Schedule(
       int panelsPerTable, int roundCount, int queriesPerRound, int roundsPerFault) {}
 
-  private final TestCluster testCluster =
-      TestCluster.builder()
-          .setNodeCount(3)
-          .putCoordinatorSetting("tablet_version_counters", "false")
-          .start();
-  private final LocalCluster cluster = testCluster.getCluster();
   private final AnswerComparer.Counters counters = new AnswerComparer.Counters();
+  private TestCluster testCluster;
+  private LocalCluster cluster;
   private long advanceCount;
   private long buildCount;
 
@@ -61,13 +57,21 @@ class CacheDifferentialTest {
 
   @Test
   void cachedAnswersEqualScans() throws IOException {
+    startCluster(TestCluster.builder());
     runRounds(new Schedule(4, 10, 240, 6));
   }
 
   @Test
   @Tag("long")
   void aMillionCachedAnswersEqualScans() throws IOException {
-    runRounds(new Schedule(10, Integer.getInteger("yardmaster.roundCount", 420), 800, 10));
+    startCluster(TestCluster.builder().addCoordinatorJvmOption("-XX:TieredStopAtLevel=4"));
+    runRounds(new Schedule(10, Integer.getInteger("yardmaster.roundCount", 420), 800, 14));
+  }
+
+  private void startCluster(TestCluster.Builder builder) {
+    testCluster =
+        builder.setNodeCount(3).putCoordinatorSetting("tablet_version_counters", "false").start();
+    cluster = testCluster.getCluster();
   }
 
   private void runRounds(Schedule schedule) throws IOException {
