@@ -14,9 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Prints the timings of journal/remaining-scans.md. Each pair of variants must return equal rows.
@@ -30,8 +31,13 @@ class ScanBenchmarkTest {
   /** {@code sqlByRun} returns the query of each run. */
   private record Variant(String name, Statement session, IntFunction<String> sqlByRun) {}
 
+  static IntStream listRowCounts() {
+    int rowCount = Integer.getInteger("yardmaster.rowCount", 36_000_000);
+    return IntStream.of(rowCount / 100, rowCount);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {360_000, 36_000_000})
+  @MethodSource("listRowCounts")
   void printTimings(int rowCount) throws SQLException {
     try (TestCluster serialCluster = startCluster(1);
         TestCluster parallelCluster = startCluster(4);
