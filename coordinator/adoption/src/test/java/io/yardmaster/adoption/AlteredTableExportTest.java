@@ -43,7 +43,7 @@ class AlteredTableExportTest {
 
       Path manifestFile = fixture.resolveFile("backup.jsonl");
       fixture.runCommand("export --output " + manifestFile).requireSuccess();
-      fixture.replaceCoordinators();
+      fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
       fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
 
