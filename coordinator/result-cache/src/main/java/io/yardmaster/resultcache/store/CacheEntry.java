@@ -235,11 +235,12 @@ final class CacheEntry {
 
   /** Returns the newest state that is stored, if the entry is maintained. */
   synchronized Optional<ViewState> findNewestState() {
-    return versions.descendingMap().values().stream()
-        .filter(version -> isMaintained() && version.isStored)
-        .findFirst()
-        .flatMap(version -> version.state.getNow(Optional.empty()))
-        .map(EntryState::getViewState);
+    for (Version version : versions.descendingMap().values()) {
+      if (isMaintained() && version.isStored) {
+        return version.state.getNow(Optional.empty()).map(EntryState::getViewState);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Replaces the newest state, once it is computed, by an equivalent one from {@code rewrite}. */

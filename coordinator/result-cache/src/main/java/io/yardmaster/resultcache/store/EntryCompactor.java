@@ -2,28 +2,27 @@ package io.yardmaster.resultcache.store;
 
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.resultcache.view.Compaction;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs the {@link Compaction}s that are due, one at a time. Thread-safe. */
 final class EntryCompactor {
 
   private final EntryServices services;
-  private final EntryStore store;
   private final AtomicBoolean isRunning = new AtomicBoolean();
 
-  EntryCompactor(EntryServices services, EntryStore store) {
+  EntryCompactor(EntryServices services) {
     this.services = services;
-    this.store = store;
   }
 
   /** Returns at once if another call is running. */
-  void compactEntries() {
+  void compactEntries(List<CacheEntry> entries) {
     if (isRunning.getAndSet(true)) {
       return;
     }
     long maxWorkingBytes = services.mergeMemory().getLimit() / 3;
     try {
-      for (CacheEntry entry : store.listStoredEntries()) {
+      for (CacheEntry entry : entries) {
         entry
             .findNewestState()
             .flatMap(state -> state.findCompaction(maxWorkingBytes))

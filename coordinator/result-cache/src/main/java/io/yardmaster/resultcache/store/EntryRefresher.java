@@ -4,6 +4,7 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -20,19 +21,17 @@ final class EntryRefresher {
   /** For upserts the nodes look up every changed key, which can take cores. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(16);
 
-  private final EntryStore store;
   private final EventLoop clock;
   private final AtomicInteger callCount = new AtomicInteger();
 
-  EntryRefresher(EntryStore store, EventLoop clock) {
-    this.store = store;
+  EntryRefresher(EventLoop clock) {
     this.clock = clock;
   }
 
-  /** Starts to advance the next group of entries to the versions of {@code image}. */
-  void refreshEntries(MetadataImage image) {
+  /** Starts to advance the next group of {@code entries} to the versions of {@code image}. */
+  void refreshEntries(List<CacheEntry> entries, MetadataImage image) {
     int group = callCount.getAndUpdate(count -> (count + 1) % GROUP_COUNT);
-    for (CacheEntry entry : store.listStoredEntries()) {
+    for (CacheEntry entry : entries) {
       if (Math.floorMod(HashCommon.mix(entry.getKey().partitionId()), GROUP_COUNT) == group) {
         PartitionTablets tablets = entry.findTablets(image);
         if (tablets != null && shouldRefreshEntry(entry, tablets.estimateScanCost())) {

@@ -3,6 +3,7 @@ package io.yardmaster.resultcache.store;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.Budget;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -85,16 +86,20 @@ final class EntryStore {
     }
   }
 
-  /** Frees superseded states and idle entries. */
-  void removeExpiredStates() {
+  /** Frees superseded states and idle entries, and returns the maintained entries with states. */
+  List<CacheEntry> removeExpiredStates() {
+    List<CacheEntry> maintainedEntries = new ArrayList<>();
     long nowNanos = services.clock().nanoTime();
     for (CacheEntry entry : entries.values()) {
       entry.dropSupersededStates(nowNanos);
       if (entry.getStatistics().isIdle(nowNanos)) {
         removeEntry(entry);
+      } else if (entry.isMaintained() && !entry.isBuilding()) {
+        maintainedEntries.add(entry);
       }
     }
     evictEntriesFor(0);
+    return maintainedEntries;
   }
 
   void removeAllEntries() {

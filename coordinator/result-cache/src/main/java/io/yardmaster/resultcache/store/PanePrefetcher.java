@@ -29,11 +29,11 @@ final class PanePrefetcher {
   }
 
   /** Starts at most one build, so that periodic calls spread the scans. */
-  synchronized void prefetchPane(MetadataImage image) {
+  synchronized void prefetchPane(List<CacheEntry> entries, MetadataImage image) {
     if (scheduler.hasBacklog()) {
       return;
     }
-    for (CacheEntry entry : store.listStoredEntries()) {
+    for (CacheEntry entry : entries) {
       if (entry.getStatistics().getRequestCount() < MIN_REQUEST_COUNT) {
         continue;
       }

@@ -8,6 +8,7 @@ import io.yardmaster.common.Setting;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.delta.DeltaSource;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -50,10 +51,10 @@ public final class ResultCache {
             environment.advanceExecutor(),
             new CacheMetrics(environment.meterRegistry()));
     store = new EntryStore(services);
-    refresher = new EntryRefresher(store, services.clock());
+    refresher = new EntryRefresher(services.clock());
     policy = new BuildPolicy(store, services);
     scheduler = new BuildScheduler(environment, services, store, policy, copier);
-    compactor = new EntryCompactor(services, store);
+    compactor = new EntryCompactor(services);
     prefetcher = new PanePrefetcher(store, scheduler, services.clock());
   }
 
@@ -106,9 +107,9 @@ public final class ResultCache {
 
   private void sweepEntries() {
     scheduleSweep();
-    store.removeExpiredStates();
-    refresher.refreshEntries(environment.newestImage().get());
-    prefetcher.prefetchPane(environment.newestImage().get());
-    compactor.compactEntries();
+    List<CacheEntry> entries = store.removeExpiredStates();
+    refresher.refreshEntries(entries, environment.newestImage().get());
+    prefetcher.prefetchPane(entries, environment.newestImage().get());
+    compactor.compactEntries(entries);
   }
 }
