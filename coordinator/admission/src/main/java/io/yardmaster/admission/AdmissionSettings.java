@@ -29,6 +29,11 @@ public final class AdmissionSettings {
           "query_max_spill_bytes",
           "16GiB",
           "The most that all queries together keep in query_spill_directory. They also leave 1 GiB of its disk free.");
+  public static final Setting<Long> PLAN_CACHE_BYTES =
+      Setting.ofBytes(
+          "plan_cache_bytes",
+          "64MiB",
+          "Memory for cached query plans; at most 4% of the heap is used. 0 disables the cache.");
   public static final Setting<Long> RESULT_CACHE_BYTES =
       Setting.ofBytes(
           "query_result_cache_bytes",
@@ -96,6 +101,7 @@ public final class AdmissionSettings {
           QUERY_MEMORY_PERCENT,
           SPILL_DIRECTORY,
           MAX_SPILL_BYTES,
+          PLAN_CACHE_BYTES,
           RESULT_CACHE_BYTES,
           CACHE_BUILD_CONCURRENCY,
           SMALL_CONCURRENCY,

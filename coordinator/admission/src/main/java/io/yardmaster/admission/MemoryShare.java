@@ -8,6 +8,8 @@ public enum MemoryShare {
   QUERIES,
   /** The part of {@link #QUERIES} that stays reserved for as long as clients take to read. */
   UNREAD_RESULTS,
+  /** Cached plans. */
+  PLAN_CACHE,
   /** Cached results. */
   RESULT_CACHE,
   /** The hash tables in which cached results are built and compacted. */
@@ -19,7 +21,10 @@ public enum MemoryShare {
   STATEMENT_TEXT,
   /** Syntax trees, and plans under construction. */
   PARSE_TREES,
-  /** The part of {@link #PARSE_TREES} that statements other than queries keep while they run. */
+  /**
+   * The part of {@link #PARSE_TREES} that statements other than queries keep while they run,
+   * including the node replies of a listing.
+   */
   RETAINED_PARSE_TREES,
   /** The text and long parameters of prepared statements, and user variables. */
   SESSION_STATE

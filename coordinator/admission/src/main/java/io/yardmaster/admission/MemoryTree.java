@@ -1,6 +1,7 @@
 package io.yardmaster.admission;
 
 import static io.yardmaster.admission.AdmissionSettings.MAX_LOAD_MEMORY;
+import static io.yardmaster.admission.AdmissionSettings.PLAN_CACHE_BYTES;
 import static io.yardmaster.admission.AdmissionSettings.QUERY_MEMORY_PERCENT;
 import static io.yardmaster.admission.AdmissionSettings.RESULT_CACHE_BYTES;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +24,7 @@ final class MemoryTree {
   static final int REQUEST_PERCENT = 75;
 
   private static final int RESULT_CACHE_PERCENT = 25;
+  private static final int PLAN_CACHE_PERCENT = 4;
   private static final String DERIVED_LIMIT = "limitBytes";
 
   private record Branch(
@@ -83,6 +85,11 @@ final class MemoryTree {
             loadBytes > 0 ? loadBytes : heapBytes / 4,
             10),
         new Branch(MemoryShare.QUERIES, "totalQueryMemoryBytes", queryBytes, 5),
+        new Branch(
+            MemoryShare.PLAN_CACHE,
+            PLAN_CACHE_BYTES.name(),
+            Math.min(settings.get(PLAN_CACHE_BYTES), heapBytes * PLAN_CACHE_PERCENT / 100),
+            PLAN_CACHE_PERCENT),
         new Branch(
             MemoryShare.RESULT_CACHE,
             RESULT_CACHE_BYTES.name(),

@@ -1,7 +1,6 @@
 package io.yardmaster.planner;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.yardmaster.common.Settings;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.context.CatalogRelation;
@@ -40,7 +39,8 @@ public final class PlannerWarmUp {
 
   /** Takes about a second of CPU time, so a coordinator runs it in the background as it starts. */
   public static void planSampleQueries(SqlTextParser parser) {
-    QueryPlanner planner = new QueryPlanner(parser, Settings.DEFAULTS, new SimpleMeterRegistry());
+    QueryPlanner planner =
+        new QueryPlanner(parser, /* cacheBytes= */ 1 << 20, new SimpleMeterRegistry());
     QUERIES.forEach(
         sql -> planner.planQuery(SqlText.tokenize(sql), List.of(), new SampleContext()));
   }

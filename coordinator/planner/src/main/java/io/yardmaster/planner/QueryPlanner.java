@@ -3,7 +3,6 @@ package io.yardmaster.planner;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
@@ -39,8 +38,7 @@ public final class QueryPlanner {
   private final Counter cacheHits;
   private final Counter cacheMisses;
 
-  public QueryPlanner(SqlTextParser parser, Settings settings, MeterRegistry metrics) {
-    long cacheBytes = settings.get(PlannerSettings.PLAN_CACHE_BYTES);
+  public QueryPlanner(SqlTextParser parser, long cacheBytes, MeterRegistry metrics) {
     this.parser = parser;
     this.cache = new PlanCache(cacheBytes);
     this.isCacheEnabled = cacheBytes > 0;

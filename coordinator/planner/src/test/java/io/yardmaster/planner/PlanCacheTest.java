@@ -3,7 +3,6 @@ package io.yardmaster.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.yardmaster.common.Settings;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -174,8 +173,7 @@ class PlanCacheTest {
 
   @Test
   void evictsPlansBeyondItsSize() {
-    PlannerFixture small =
-        new PlannerFixture(Settings.DEFAULTS.with(PlannerSettings.PLAN_CACHE_BYTES, "20000"));
+    PlannerFixture small = new PlannerFixture(/* cacheBytes= */ 20_000);
 
     for (int index = 0; index < 200; index++) {
       small.planQuery("select id from events limit " + index % 100);
@@ -187,8 +185,7 @@ class PlanCacheTest {
   @Test
   void countsConstantRowsTowardsItsSize() {
     String sql = "select n from events lateral view explode_numbers(hub) t as n";
-    PlannerFixture small =
-        new PlannerFixture(Settings.DEFAULTS.with(PlannerSettings.PLAN_CACHE_BYTES, "100000"));
+    PlannerFixture small = new PlannerFixture(/* cacheBytes= */ 100_000);
 
     small.planQuery(sql);
     small.planQuery(sql);

@@ -3,7 +3,6 @@ package io.yardmaster.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.yardmaster.common.Settings;
 import java.lang.management.ManagementFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -36,8 +35,7 @@ class PlannerBenchmarkTest {
             .mapToObj(index -> format.formatted(index, LocalDate.ofEpochDay(index)))
             .toList();
     PlannerFixture cached = new PlannerFixture();
-    PlannerFixture uncached =
-        new PlannerFixture(Settings.DEFAULTS.with(PlannerSettings.PLAN_CACHE_BYTES, "0"));
+    PlannerFixture uncached = new PlannerFixture(/* cacheBytes= */ 0);
 
     System.out.println(format);
     for (int round = -WARM_UP_ROUNDS; round < MEASURED_ROUNDS; round++) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.yardmaster.common.Settings;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -26,11 +25,11 @@ final class PlannerFixture {
   private final MeterRegistry metrics = new SimpleMeterRegistry();
 
   PlannerFixture() {
-    this(Settings.DEFAULTS);
+    this(/* cacheBytes= */ 64 << 20);
   }
 
-  PlannerFixture(Settings settings) {
-    planner = new QueryPlanner(parser, settings, metrics);
+  PlannerFixture(long cacheBytes) {
+    planner = new QueryPlanner(parser, cacheBytes, metrics);
   }
 
   @CanIgnoreReturnValue

@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.AdmissionSettings;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.ConnectionLimiter;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataStateMachine;
 import io.yardmaster.common.CoordinatorSettings;
@@ -25,7 +27,6 @@ import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
-import io.yardmaster.planner.PlannerSettings;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
@@ -83,7 +84,6 @@ public final class Coordinator implements AutoCloseable {
               AdmissionSettings.ALL,
               IngestSettings.ALL,
               StatementSettings.ALL,
-              PlannerSettings.ALL,
               List.<Setting<?>>of(ResultCache.VERIFIED_ROWS_PER_SECOND),
               QuerySettings.ALL)
           .flatMap(List::stream)
@@ -202,7 +202,9 @@ public final class Coordinator implements AutoCloseable {
 
   private void serveClients(ClusterContext cluster, NettyTransport transport) {
     SqlTextParser parser = new SqlTextParser();
-    QueryPlanner planner = new QueryPlanner(parser, settings, registry);
+    Budget planCacheMemory = admission.getMemory(MemoryShare.PLAN_CACHE);
+    planCacheMemory.reserve(planCacheMemory.getLimit());
+    QueryPlanner planner = new QueryPlanner(parser, planCacheMemory.getLimit(), registry);
     cluster.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
     DistributedQueryExecutor executor =
         new DistributedQueryExecutor(

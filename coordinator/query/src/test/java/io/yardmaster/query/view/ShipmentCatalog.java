@@ -2,7 +2,6 @@ package io.yardmaster.query.view;
 
 import com.google.common.collect.ImmutableMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.yardmaster.common.Settings;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
@@ -57,7 +56,7 @@ final class ShipmentCatalog implements PlanningContext {
           "seen", Types.DATETIME);
 
   private static final QueryPlanner PLANNER =
-      new QueryPlanner(new SqlTextParser(), Settings.DEFAULTS, new SimpleMeterRegistry());
+      new QueryPlanner(new SqlTextParser(), /* cacheBytes= */ 64 << 20, new SimpleMeterRegistry());
 
   private final Catalog catalog;
   private PSortedMap<Long, Partition> partitions = TreePMap.empty();

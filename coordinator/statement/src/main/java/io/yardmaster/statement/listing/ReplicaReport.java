@@ -3,6 +3,7 @@ package io.yardmaster.statement.listing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.UnfinishedWrite;
@@ -39,6 +40,9 @@ record ReplicaReport(
 
   private static final int MAX_TABLETS_PER_ROUND = 4_096;
 
+  /** For the requests, replies and reports of three replicas. */
+  private static final long HEAP_BYTES_PER_TABLET = 2 << 10;
+
   /** Fetches the reports as the stream is read. A node that fails to answer is not called again. */
   static Stream<ReplicaReport> fetchReports(List<Partition> partitions, StatementContext context) {
     int maxBucketCount =
@@ -46,9 +50,17 @@ record ReplicaReport(
             .mapToInt(partition -> partition.layout().getBucketCount())
             .max()
             .orElse(1);
+    int partitionsPerRound = Math.ceilDiv(MAX_TABLETS_PER_ROUND, maxBucketCount);
+    context
+        .getTreeMemory()
+        .reserveBytes(
+            ResourceGroup.RETAINED_PARSE_TREES,
+            HEAP_BYTES_PER_TABLET
+                * maxBucketCount
+                * Math.min(partitionsPerRound, partitions.size()));
     Set<Long> failedNodeIds = new HashSet<>();
     return Listing.flatMapLazily(
-        Lists.partition(partitions, Math.ceilDiv(MAX_TABLETS_PER_ROUND, maxBucketCount)).stream(),
+        Lists.partition(partitions, partitionsPerRound).stream(),
         round -> fetchRound(round, failedNodeIds, context).stream());
   }
 

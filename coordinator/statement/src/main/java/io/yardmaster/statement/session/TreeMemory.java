@@ -72,7 +72,11 @@ public final class TreeMemory {
         "for this coordinator's heap, the token count",
         heldBytes / BYTES_PER_TOKEN + tokenCount,
         budget.getLimit() / BYTES_PER_TOKEN);
-    long byteCount = tokenCount * BYTES_PER_TOKEN;
+    reserveBytes(group, tokenCount * BYTES_PER_TOKEN);
+  }
+
+  /** Reserves other memory of the statement, within {@link #runScoped}. */
+  public void reserveBytes(ResourceGroup group, long byteCount) {
     Permit permit = control.requestPermit(group, byteCount);
     permits.add(permit);
     if (!permit.isGranted() && heldBytes > budget.getLimit() / MAX_WAITING_SHARE_DIVISOR) {
