@@ -43,7 +43,7 @@ class InterruptibleFunctionsTest {
           clock);
 
   @ParameterizedTest
-  @ValueSource(strings = {"locate", "like", "regexp_like"})
+  @ValueSource(strings = {"locate", "like", "regexp_like", "json_contains"})
   void isolatesOnlyLongSearchesAndReturnsTheResultsOfTheEngine(String function) {
     assertThat(evaluateFunction(InterruptibleFunctions.COMPILER, function, ROWS))
         .isEqualTo(evaluateFunction(BuiltInFunctions.COMPILER, function, ROWS));

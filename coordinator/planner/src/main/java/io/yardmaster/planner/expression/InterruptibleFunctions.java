@@ -31,6 +31,7 @@ public final class InterruptibleFunctions {
 
   private static final double MAX_STEP_COUNT = 1L << 37;
   private static final int STEPS_PER_REGEXP_STATE = 16;
+  private static final int STEPS_PER_JSON_BYTE = 16;
 
   /** Their first two arguments are a text and a pattern, in either order. */
   private static final ImmutableSet<String> SEARCH_FUNCTIONS =
@@ -40,6 +41,7 @@ public final class InterruptibleFunctions {
           "split_part",
           "substring_index",
           "like",
+          "json_contains",
           "regexp_like",
           "regexp_extract",
           "regexp_replace");
@@ -108,12 +110,15 @@ public final class InterruptibleFunctions {
   private static double estimateMaxStepCount(String function, Batch arguments, int row) {
     int firstBytes = arguments.getColumn(0).getStringLength(row);
     int secondBytes = arguments.getColumn(1).getStringLength(row);
-    double stepCount =
-        (double) firstBytes
-            * (function.startsWith("regexp_")
-                ? STEPS_PER_REGEXP_STATE
-                    * RegexpSize.boundStateCount(arguments.getColumn(1).getString(row))
-                : secondBytes);
+    long stepsPerByte =
+        switch (function) {
+          case "regexp_like", "regexp_extract", "regexp_replace" ->
+              STEPS_PER_REGEXP_STATE
+                  * RegexpSize.boundStateCount(arguments.getColumn(1).getString(row));
+          case "json_contains" -> (long) STEPS_PER_JSON_BYTE * secondBytes;
+          default -> secondBytes;
+        };
+    double stepCount = (double) firstBytes * stepsPerByte;
     if (stepCount > MAX_STEP_COUNT) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
