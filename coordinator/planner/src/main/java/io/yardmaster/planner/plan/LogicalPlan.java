@@ -1,10 +1,13 @@
 package io.yardmaster.planner.plan;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +53,7 @@ public sealed interface LogicalPlan {
       implements LogicalPlan {
     @Override
     public List<DataType> types() {
-      return columns.stream().map(Column::getType).toList();
+      return List.copyOf(Lists.transform(columns, Column::getType));
     }
   }
 
@@ -96,9 +99,14 @@ public sealed interface LogicalPlan {
       implements LogicalPlan {
     @Override
     public List<DataType> types() {
-      return Types.concat(
-          Types.select(input.types(), groupColumns),
-          calls.stream().map(AggregateCall::type).toList());
+      List<DataType> types = new ArrayList<>(groupColumns.size() + calls.size());
+      if (input instanceof Project project) {
+        groupColumns.forEach(column -> types.add(project.expressions().get(column).type()));
+      } else {
+        types.addAll(Types.select(input.types(), groupColumns));
+      }
+      calls.forEach(call -> types.add(call.type()));
+      return Collections.unmodifiableList(types);
     }
   }
 

@@ -2,6 +2,8 @@ package io.yardmaster.resultcache.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -23,6 +25,15 @@ public final class ViewDefinition {
 
   /** With fewer rows in a group, a node's hash table costs more than it saves. */
   private static final long MIN_ROWS_PER_GROUP = 8;
+
+  /** Interns the definitions that states use, so that a query neither encodes nor hashes a plan. */
+  private static final LoadingCache<Key, ViewDefinition> INSTANCES =
+      Caffeine.newBuilder()
+          .weakValues()
+          .executor(Runnable::run)
+          .build(key -> new ViewDefinition(key.query(), key.truncation()));
+
+  private record Key(ViewQuery query, @Nullable Truncation truncation) {}
 
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
@@ -79,6 +90,10 @@ public final class ViewDefinition {
   /** Returns a view that ignores removed rows, as that of a {@link ValueRange} does. */
   static ViewDefinition createCumulative(ViewQuery query) {
     return new ViewDefinition(query, null, /* isCumulative= */ true);
+  }
+
+  static ViewDefinition of(ViewQuery query, @Nullable Truncation truncation) {
+    return INSTANCES.get(new Key(query, truncation));
   }
 
   /** Identifies the view among those of one partition. */

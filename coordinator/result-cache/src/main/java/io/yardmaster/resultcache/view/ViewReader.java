@@ -59,7 +59,7 @@ final class ViewReader {
     keys.addAll(ExpressionOrder.sortDistinct(rangeKeys));
     keys.addAll(rowColumns);
     view =
-        new ViewDefinition(
+        ViewDefinition.of(
             new ViewQuery(source, filter.viewConjuncts(), keys, leadingKeyCount, measures),
             truncation);
     groupKeys = List.copyOf(Lists.transform(groups, keys::indexOf));
