@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.plan.DistributionLimits;
 import io.yardmaster.query.plan.Fragmenter;
 import io.yardmaster.query.plan.PhysicalPlan;
@@ -24,6 +25,7 @@ record ExecutionServices(
     long resultBufferBytes,
     QueryServices shared,
     @Nullable ResultCache resultCache,
+    LookUpCache lookUpCache,
     Counter restartCounter) {
   PhysicalPlan createPhysicalPlan(LogicalPlan plan, MetadataImage image, SizeFeedback feedback) {
     return new Fragmenter(image, pruner, distributionLimits, feedback).createPhysicalPlan(plan);

@@ -44,7 +44,9 @@ final class QueryAttempt implements AutoCloseable {
     this.plan = plan;
     this.retryPolicy = retryPolicy;
     this.resources = resources;
-    this.launcher = new StageLauncher(resources, cacheReaders, isHeavy, retryPolicy, profile);
+    this.launcher =
+        new StageLauncher(
+            resources, cacheReaders, services.lookUpCache(), isHeavy, retryPolicy, profile);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Output;
 import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.cache.CachedStage;
+import io.yardmaster.query.cache.LookUpCache;
 import io.yardmaster.query.cache.PartitionSource;
 import io.yardmaster.query.cache.RangePruner;
 import io.yardmaster.query.dispatch.FragmentTemplate;
@@ -38,6 +39,7 @@ final class StageLauncher {
 
   private final AttemptResources resources;
   private final @Nullable Supplier<CacheReader> cacheReaders;
+  private final LookUpCache lookUpCache;
   private final boolean isHeavy;
   private final RetryPolicy retryPolicy;
   private final ExecutionProfile profile;
@@ -48,11 +50,13 @@ final class StageLauncher {
   StageLauncher(
       AttemptResources resources,
       @Nullable Supplier<CacheReader> cacheReaders,
+      LookUpCache lookUpCache,
       boolean isHeavy,
       RetryPolicy retryPolicy,
       ExecutionProfile profile) {
     this.resources = resources;
     this.cacheReaders = cacheReaders;
+    this.lookUpCache = lookUpCache;
     this.isHeavy = isHeavy;
     this.retryPolicy = retryPolicy;
     this.profile = profile;
@@ -86,10 +90,10 @@ final class StageLauncher {
     CacheMode mode = CacheMode.selectMode(template, cacheReaders != null, isHeavy);
     profile.addCacheUse(gather, () -> mode.describeMode() + PartitionSource.formatCounts(sources));
     if (mode instanceof CacheMode.Uncached) {
-      return bytes.countBatches(
-          isPreview(template)
-              ? openInGrowingSteps(template)
-              : startProfiled(template, template.createStage(Output.getDefaultInstance())));
+      return scanStage(template, bytes);
+    }
+    if (mode instanceof CacheMode.SingleVersion && LookUpCache.isLookUp(template)) {
+      return lookUpCache.openRows(template, () -> scanStage(template, bytes), sources::add);
     }
     CachedStage stage =
         new CachedStage(
@@ -107,6 +111,13 @@ final class StageLauncher {
     return !template.hasExchange()
         && template.getPartitions().size() > 1
         && isUnorderedLimit(template.getRoot());
+  }
+
+  private Operator scanStage(FragmentTemplate template, GatheredBytes bytes) {
+    return bytes.countBatches(
+        isPreview(template)
+            ? openInGrowingSteps(template)
+            : startProfiled(template, template.createStage(Output.getDefaultInstance())));
   }
 
   private static boolean isUnorderedLimit(PhysicalPlan node) {

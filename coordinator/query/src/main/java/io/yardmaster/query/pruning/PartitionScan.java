@@ -44,6 +44,15 @@ public record PartitionScan(
     return new PartitionScan(partition, buckets, remaining, impliedConjunctCount);
   }
 
+  public boolean hasEquality() {
+    for (Expr conjunct : conjuncts) {
+      if (conjunct instanceof Expr.Call call && call.function().equals("equal")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean hasPrunedBuckets() {
     return buckets.size() < partition.layout().getBucketCount();
   }

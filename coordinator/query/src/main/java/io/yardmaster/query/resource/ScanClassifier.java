@@ -2,7 +2,6 @@ package io.yardmaster.query.resource;
 
 import com.google.common.collect.Iterables;
 import io.yardmaster.admission.ResourceGroup;
-import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
@@ -42,7 +41,7 @@ final class ScanClassifier {
     int tabletCount = sentTabletCount + PartitionScan.countTablets(scans);
     long rowCount = sentRowCount + PartitionScan.estimateRowCount(scans);
     boolean isSmallScan = tabletCount <= 1 && rowCount <= MAX_POINT_QUERY_ROW_COUNT;
-    if (isSmallScan || (tabletCount == 1 && hasEquality(scans.getFirst()))) {
+    if (isSmallScan || (tabletCount == 1 && scans.getFirst().hasEquality())) {
       boolean readsFewRows = isSmallScan || scans.getFirst().hasPrunedBuckets();
       return readsFewRows && !hasJoin(plan, _ -> true) ? null : ResourceGroup.SMALL_QUERIES;
     }
@@ -84,11 +83,5 @@ final class ScanClassifier {
     return (plan instanceof PhysicalPlan.Operation(LogicalPlan.Join join, _)
             && condition.test(join))
         || Iterables.any(plan.getInputs(), input -> hasJoin(input, condition));
-  }
-
-  private static boolean hasEquality(PartitionScan scan) {
-    return scan.conjuncts().stream()
-        .anyMatch(
-            conjunct -> conjunct instanceof Expr.Call call && call.function().equals("equal"));
   }
 }

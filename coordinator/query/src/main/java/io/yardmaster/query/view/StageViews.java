@@ -146,6 +146,13 @@ public final class StageViews {
     if (!(node instanceof PhysicalPlan.TableScan tableScan)) {
       return "it reads rows from other storage nodes";
     }
+    if (!Iterables.any(
+        upperOperators,
+        operation ->
+            operation.operator() instanceof LogicalPlan.Aggregate
+                || operation.operator() instanceof LogicalPlan.Sort)) {
+      return "it has neither an aggregate on storage nodes nor ORDER BY with LIMIT";
+    }
     scan = tableScan;
     List<Column> columns = tableScan.scan().columns();
     if (Iterables.any(
@@ -156,7 +163,7 @@ public final class StageViews {
       return "compaction can change the rounding of a floating-point SUM column";
     }
     ViewInput input = ViewInput.ofScan(columns);
-    while (!upperOperators.isEmpty()) {
+    while (true) {
       PhysicalPlan.Operation operation = upperOperators.removeFirst();
       viewRoot = operation;
       switch (operation.operator()) {
@@ -179,7 +186,6 @@ public final class StageViews {
         return "its expressions are too large";
       }
     }
-    return "it has neither an aggregate on storage nodes nor ORDER BY with LIMIT";
   }
 
   private @Nullable String planAggregate(
