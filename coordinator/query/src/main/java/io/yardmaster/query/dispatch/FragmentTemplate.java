@@ -1,5 +1,6 @@
 package io.yardmaster.query.dispatch;
 
+import com.google.common.base.Suppliers;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Output;
@@ -12,11 +13,15 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The plan nodes that all fragments of one stage share. Immutable once constructed. */
+/** The plan nodes that all fragments of one stage share. Thread-safe. */
 public final class FragmentTemplate implements Stage.PlanFactory {
   private final List<PhysicalPlan> physicalNodes = new ArrayList<>();
-  private final List<PlanNode> encodedNodes = new ArrayList<>();
+
+  /** A stage that views answer is never encoded. */
+  private final Supplier<List<PlanNode>> encodedNodes = Suppliers.memoize(this::encodeNodes);
+
   private final List<Stage> sources = new ArrayList<>();
   private final Function<PhysicalPlan.Broadcast, PlanNode.Values> broadcastRows;
   private final Function<PhysicalPlan.TableScan, List<PartitionScan>> partitionSelector;
@@ -65,9 +70,9 @@ public final class FragmentTemplate implements Stage.PlanFactory {
   /** Returns the plan nodes with only the predicates that {@code partition} needs. */
   public List<PlanNode> encodeForPartition(PartitionScan partition) {
     if (partition.conjuncts().equals(scanConjuncts)) {
-      return encodedNodes;
+      return encodedNodes.get();
     }
-    return encodedNodes.stream()
+    return encodedNodes.get().stream()
         .map(
             node ->
                 node.hasScan()
@@ -82,18 +87,23 @@ public final class FragmentTemplate implements Stage.PlanFactory {
 
   /** Returns the stage, which has no exchange, over only some of its partitions. */
   public Stage createScanStage(List<PartitionScan> selectedPartitions) {
-    return new Stage(selectedPartitions, List.of(), Output.getDefaultInstance(), this);
+    return createStage(selectedPartitions, Output.getDefaultInstance());
   }
 
   public Stage createStage(Output output) {
-    return new Stage(partitions, sources, output, this);
+    return createStage(partitions, output);
+  }
+
+  private Stage createStage(List<PartitionScan> selectedPartitions, Output output) {
+    var _ = encodedNodes.get(); // Fragments may start on threads that a large plan must not delay.
+    return new Stage(selectedPartitions, sources, output, this);
   }
 
   @Override
   public Plan createPlan(NodeScan scan, List<List<PlanNode.Exchange.Source>> streams) {
     Plan.Builder plan = Plan.newBuilder().addScanReplicas(scan.toScanReplicas());
     Iterator<List<PlanNode.Exchange.Source>> remainingStreams = streams.iterator();
-    for (PlanNode node : encodedNodes) {
+    for (PlanNode node : encodedNodes.get()) {
       plan.addNodes(
           node.hasExchange()
               ? PlanNode.newBuilder()
@@ -106,35 +116,49 @@ public final class FragmentTemplate implements Stage.PlanFactory {
   }
 
   private void appendNode(PhysicalPlan node) {
+    switch (node) {
+      case PhysicalPlan.Operation operation -> operation.inputs().forEach(this::appendNode);
+      case PhysicalPlan.TableScan scan -> {
+        partitions = partitionSelector.apply(scan);
+        scanConjuncts = scan.getConjuncts();
+      }
+      case PhysicalPlan.Broadcast _ -> {}
+      case PhysicalPlan.Exchange exchange ->
+          sources.add(
+              new FragmentTemplate(exchange.input(), broadcastRows, partitionSelector)
+                  .createStage(exchange.output()));
+      case PhysicalPlan.Gather _ ->
+          throw new IllegalArgumentException("A fragment cannot contain a Gather");
+    }
+    physicalNodes.add(node);
+  }
+
+  private List<PlanNode> encodeNodes() {
+    List<PlanNode> nodes = new ArrayList<>(physicalNodes.size());
+    encodeNode(getRoot(), nodes);
+    return nodes;
+  }
+
+  private void encodeNode(PhysicalPlan node, List<PlanNode> output) {
     PlanNode.Builder encoded =
         switch (node) {
           case PhysicalPlan.Operation operation -> {
             PlanNode.Builder operator = PlanNodes.encodeOperator(operation.operator());
             for (PhysicalPlan input : operation.inputs()) {
-              appendNode(input);
-              operator.addInputs(encodedNodes.size() - 1);
+              encodeNode(input, output);
+              operator.addInputs(output.size() - 1);
             }
             yield operator;
           }
-          case PhysicalPlan.TableScan scan -> {
-            partitions = partitionSelector.apply(scan);
-            scanConjuncts = scan.getConjuncts();
-            yield PlanNode.newBuilder()
-                .setScan(PlanNodes.encodeScan(scan.scan().columns(), scanConjuncts));
-          }
+          case PhysicalPlan.TableScan scan ->
+              PlanNode.newBuilder()
+                  .setScan(PlanNodes.encodeScan(scan.scan().columns(), scanConjuncts));
           case PhysicalPlan.Broadcast broadcast ->
               PlanNode.newBuilder().setValues(broadcastRows.apply(broadcast));
-          case PhysicalPlan.Exchange exchange -> {
-            sources.add(
-                new FragmentTemplate(exchange.input(), broadcastRows, partitionSelector)
-                    .createStage(exchange.output()));
-            yield PlanNode.newBuilder()
-                .setExchange(PlanNode.Exchange.newBuilder().addAllTypes(exchange.getTypes()));
-          }
-          case PhysicalPlan.Gather _ ->
-              throw new IllegalArgumentException("A fragment cannot contain a Gather");
+          default ->
+              PlanNode.newBuilder()
+                  .setExchange(PlanNode.Exchange.newBuilder().addAllTypes(node.getTypes()));
         };
-    physicalNodes.add(node);
-    encodedNodes.add(encoded.build());
+    output.add(encoded.build());
   }
 }
