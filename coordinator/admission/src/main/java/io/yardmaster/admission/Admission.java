@@ -46,6 +46,7 @@ public final class Admission {
   private final SpillSpace spillSpace;
   private final CpuRateLimiter cpuRateLimiter;
   private final ScanPacer scanPacer;
+  private final WorkerThreads workerThreads;
   private final Map<ResourceGroup, AdmissionQueue> queues = new EnumMap<>(ResourceGroup.class);
 
   /** Divides the heap of this process. {@code clock} runs only timers. */
@@ -59,6 +60,7 @@ public final class Admission {
     this.registry = registry;
     this.memory = MemoryTree.createBudgets(settings, heapBytes, registry);
     this.spillSpace = new SpillSpace(settings, registry);
+    this.workerThreads = new WorkerThreads(settings.get(AdmissionSettings.WORKER_THREAD_COUNT));
     for (ResourceGroup group : ResourceGroup.values()) {
       queues.put(
           group,
@@ -79,6 +81,10 @@ public final class Admission {
 
   public SpillSpace getSpillSpace() {
     return spillSpace;
+  }
+
+  public WorkerThreads getWorkerThreads() {
+    return workerThreads;
   }
 
   public AdmissionQueue getQueue(ResourceGroup group) {

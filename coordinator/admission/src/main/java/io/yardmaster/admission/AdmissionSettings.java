@@ -22,8 +22,14 @@ public final class AdmissionSettings {
       new Setting<>(
           "query_spill_directory",
           "spill",
-          "Where sorts, windows and aggregates keep the rows that do not fit in memory. A relative path is below data_directory.",
+          "Where sorts, windows, aggregates and joins keep the rows that do not fit in memory. A relative path is below data_directory.",
           Path::of);
+  public static final Setting<Integer> WORKER_THREAD_COUNT =
+      Setting.ofInt(
+          "query_worker_thread_count",
+          4,
+          0,
+          "The additional threads that large windows and aggregates share on this coordinator. Each takes four, or runs on its query's thread if fewer are free.");
   public static final Setting<Long> MAX_SPILL_BYTES =
       Setting.ofBytes(
           "query_max_spill_bytes",
@@ -101,6 +107,7 @@ public final class AdmissionSettings {
           QUERY_MEMORY_PERCENT,
           SPILL_DIRECTORY,
           MAX_SPILL_BYTES,
+          WORKER_THREAD_COUNT,
           PLAN_CACHE_BYTES,
           RESULT_CACHE_BYTES,
           CACHE_BUILD_CONCURRENCY,

@@ -218,6 +218,11 @@ public final class RequestControl {
     waitingThread = null;
   }
 
+  /** Returns a control for another thread of this request. It is not cancelled with this one. */
+  RequestControl createSibling(Duration timeout) {
+    return new RequestControl(admission, user, timeout);
+  }
+
   private void throwIfStopped(long nowNanos) {
     if (cancelled || Thread.currentThread().isInterrupted()) {
       throw new YardmasterException(ErrorCode.CANCELLED, "Query execution was interrupted");

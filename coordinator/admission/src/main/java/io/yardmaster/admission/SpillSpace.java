@@ -37,7 +37,7 @@ public final class SpillSpace {
             .register(registry);
   }
 
-  /** The files of one query. Confined to the query's thread. */
+  /** The files of one query. Thread-safe. */
   public final class QueryFiles {
     private long heldBytes;
     private long totalBytes;
@@ -61,11 +61,11 @@ public final class SpillSpace {
     }
 
     /** Returns the bytes written, including those of closed files. */
-    public long getTotalBytes() {
+    public synchronized long getTotalBytes() {
       return totalBytes;
     }
 
-    void reserveBytes(long byteCount) {
+    synchronized void reserveBytes(long byteCount) {
       if (heldBytes + byteCount > budget.getLimit()) {
         throw new YardmasterException(
             ErrorCode.MEMORY_LIMIT,
@@ -89,7 +89,7 @@ public final class SpillSpace {
       writtenBytes.increment((double) byteCount);
     }
 
-    void releaseBytes(long byteCount) {
+    synchronized void releaseBytes(long byteCount) {
       budget.release(byteCount);
       heldBytes -= byteCount;
     }

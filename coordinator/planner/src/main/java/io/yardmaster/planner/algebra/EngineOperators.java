@@ -56,7 +56,11 @@ public final class EngineOperators {
           "repeat",
           "lpad",
           "rpad",
-          "json_object" ->
+          "json_object",
+          "json_set",
+          "json_insert",
+          "json_replace",
+          "json_remove" ->
           true;
       // A pattern or path from a column may be invalid.
       default ->

@@ -17,6 +17,7 @@ public record AggregateExpression(
   public DataType getType() {
     return switch (kind) {
       case COUNT -> Types.BIGINT;
+      case WINDOW_FUNNEL -> Types.INT;
       case SUM -> getSumType(arguments.getFirst().type());
       default -> arguments.getFirst().type();
     };

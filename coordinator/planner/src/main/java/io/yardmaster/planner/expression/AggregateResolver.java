@@ -5,11 +5,14 @@ import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.plan.AggregateCall.Kind;
+import io.yardmaster.planner.plan.FunnelMode;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -26,6 +29,8 @@ import java.util.function.Function;
 public final class AggregateResolver {
   /** Up to this precision, sums of squares times the row count stay within 38 digits. */
   private static final int MAX_PRECISION_FOR_EXACT_VARIANCE = 10;
+
+  private static final int MAX_FUNNEL_EVENT_COUNT = 32;
 
   private static final Map<String, Function<AggregateResolver, Expr>> RULES = createRules();
 
@@ -78,6 +83,7 @@ public final class AggregateResolver {
     addRule.accept(
         List.of("percentile", "percentile_approx"), AggregateResolver::resolvePercentile);
     addRule.accept(List.of("median"), self -> self.addPercentile(self.getNumber(), 0.5));
+    addRule.accept(List.of("window_funnel"), AggregateResolver::resolveFunnel);
     return Map.copyOf(rules);
   }
 
@@ -192,9 +198,7 @@ public final class AggregateResolver {
   /** Returns one of two arguments, or NULL in a row where the other is NULL. */
   private Expr getPairedValue(int index) {
     checkArgumentCount(2, 2);
-    if (call.distinct()) {
-      throw Syntax.createUnsupportedError("DISTINCT in " + call.name());
-    }
+    refuseDistinct();
     return functions.resolveCall(
         "if",
         functions.resolveCall("is_null", arguments.get(1 - index)),
@@ -229,6 +233,56 @@ public final class AggregateResolver {
     Kind kind =
         call.name().equals("percentile_approx") ? Kind.APPROXIMATE_PERCENTILE : Kind.PERCENTILE;
     return addAggregate(kind, convertValue(value, Types.DOUBLE), createConstant(fraction));
+  }
+
+  /** The arguments are the window's seconds, the mode, the time, and each event's condition. */
+  private Expr resolveFunnel() {
+    checkArgumentCount(4, 3 + MAX_FUNNEL_EVENT_COUNT);
+    refuseDistinct();
+    Expr.Constant window =
+        slots.evaluateConstant(
+            convertValue(arguments.getFirst(), Types.BIGINT), "The window of window_funnel");
+    if (!(window.value() instanceof Long seconds && seconds >= 0)) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The window of window_funnel is %s, expected at least 0".formatted(window.value()));
+    }
+    Expr noEvent = new Expr.Constant(Types.BIGINT, 0L);
+    Expr events = noEvent;
+    for (int index = 3; index < arguments.size(); index++) {
+      Expr bit = new Expr.Constant(Types.BIGINT, 1L << (index - 3));
+      events =
+          createCall(
+              "bit_or", events, functions.resolveCall("if", arguments.get(index), bit, noEvent));
+    }
+    return addAggregate(
+        Kind.WINDOW_FUNNEL,
+        convertValue(arguments.get(2), Types.DATETIME),
+        events,
+        window,
+        createConstant(evaluateFunnelMode().name()));
+  }
+
+  private FunnelMode evaluateFunnelMode() {
+    Object name =
+        slots
+            .evaluateConstant(
+                convertValue(arguments.get(1), Types.STRING), "The mode of window_funnel")
+            .value();
+    return Enums.getIfPresent(FunnelMode.class, Ascii.toUpperCase(String.valueOf(name)))
+        .toJavaUtil()
+        .orElseThrow(
+            () ->
+                new YardmasterException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The mode of window_funnel is '%.100s', expected one of %s"
+                        .formatted(name, List.of(FunnelMode.values()))));
+  }
+
+  private void refuseDistinct() {
+    if (call.distinct()) {
+      throw Syntax.createUnsupportedError("DISTINCT in " + call.name());
+    }
   }
 
   private Expr addAggregate(Kind kind, Expr... operands) {

@@ -68,7 +68,10 @@ public final class FunctionResolver {
       case "round" -> resolveRound(convertRoundingOperand(name, arguments));
       case "round half to even" -> resolveWithDigits("round", arguments);
       case "truncate" -> resolveWithDigits(name, convertRoundingOperand(name, arguments));
-      case "json_extract", "json_keys" -> JsonFunctionResolver.resolveExtraction(name, arguments);
+      case "json_set", "json_insert", "json_replace" ->
+          jsonFunctions.resolveModification(name, arguments);
+      case "json_extract", "json_keys", "json_remove" ->
+          JsonFunctionResolver.resolveExtraction(name, arguments);
       case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
       case "field" -> resolveField(checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE));
       case "elt" ->
@@ -85,8 +88,7 @@ public final class FunctionResolver {
           "retention" ->
           throw Syntax.createUnsupportedError(
               "Function %s, which returns an ARRAY,".formatted(name));
-      case "json_set", "json_insert", "json_replace", "window_funnel" ->
-          throw Syntax.createUnsupportedError("Function " + name);
+
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
       case "engine nullif" -> OverloadResolver.resolveCall("nullif", arguments);
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);

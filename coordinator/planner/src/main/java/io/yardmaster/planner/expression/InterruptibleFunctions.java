@@ -11,7 +11,6 @@ import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.engine.expression.FunctionRegistry;
 import io.yardmaster.engine.expression.Implementation;
 import io.yardmaster.engine.expression.ScalarFunction;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
@@ -50,7 +49,8 @@ public final class InterruptibleFunctions {
       new ExpressionCompiler(
           new FunctionRegistry(
               Lists.transform(
-                  BuiltInFunctions.REGISTRY.getFunctions(), InterruptibleFunctions::wrapFunction)));
+                  CoordinatorFunctions.REGISTRY.getFunctions(),
+                  InterruptibleFunctions::wrapFunction)));
 
   private InterruptibleFunctions() {}
 

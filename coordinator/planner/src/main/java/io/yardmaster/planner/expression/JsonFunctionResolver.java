@@ -38,6 +38,15 @@ final class JsonFunctionResolver {
     return functions.resolveCall("normalize json", functions.resolveCall("concat", parts));
   }
 
+  /** Resolves a function of a document and of pairs of a path and a value. */
+  Expr resolveModification(String name, List<Expr> arguments) {
+    List<Expr> converted = new ArrayList<>(arguments);
+    for (int index = 2; index < arguments.size(); index += 2) {
+      converted.set(index, formatValue(arguments.get(index)));
+    }
+    return resolveExtraction(name, converted);
+  }
+
   private Expr formatValue(Expr value) {
     return isJson(value)
         ? functions.resolveCall("coalesce", value, createConstant("null"))

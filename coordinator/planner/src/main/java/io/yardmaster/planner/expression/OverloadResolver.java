@@ -5,7 +5,6 @@ import static io.yardmaster.planner.expression.Conversions.convertValue;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Parameter;
 import io.yardmaster.engine.expression.Signature;
-import io.yardmaster.engine.function.BuiltInFunctions;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
 import java.util.ArrayList;
@@ -28,14 +27,14 @@ final class OverloadResolver {
   }
 
   static Expr.Call resolveEngineCall(String name, List<Expr> arguments) {
-    List<Signature> signatures = BuiltInFunctions.REGISTRY.getSignatures(name);
+    List<Signature> signatures = CoordinatorFunctions.REGISTRY.getSignatures(name);
     Signature signature =
         signatures.stream()
             .filter(candidate -> candidate.acceptsArgumentCount(arguments.size()))
             .min(Comparator.comparingInt(candidate -> getConversionCost(candidate, arguments)))
             .orElseThrow(() -> FunctionResolver.createMismatchError(name, arguments));
     return limitScale(
-        BuiltInFunctions.REGISTRY.createCall(name, convertArguments(signature, arguments)));
+        CoordinatorFunctions.REGISTRY.createCall(name, convertArguments(signature, arguments)));
   }
 
   private static int getConversionCost(Signature signature, List<Expr> arguments) {

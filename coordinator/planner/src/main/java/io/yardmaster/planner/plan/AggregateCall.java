@@ -34,6 +34,12 @@ public record AggregateCall(
     /** Like PERCENTILE, but estimated in bounded memory if a group has many values. */
     APPROXIMATE_PERCENTILE,
     /**
+     * (DATETIME time, BIGINT events, BIGINT window, STRING mode) to INT. Bit i of events is set if
+     * the row is the event i. The window's seconds and the {@link FunnelMode} are the same in every
+     * row.
+     */
+    WINDOW_FUNNEL,
+    /**
      * (DOUBLE x, [DOUBLE y]) to DOUBLE: the sum of the products of their differences from their
      * means. y defaults to x.
      */

@@ -127,6 +127,14 @@ public sealed interface LogicalPlan {
         default -> Types.concat(left.types(), right.types());
       };
     }
+
+    /**
+     * Returns whether rows with different keys can be joined separately. In a mark join, a NULL key
+     * on either side decides the marks of rows with any other key.
+     */
+    public boolean isPartitionable() {
+      return !keys.isEmpty() && kind != PlanNode.Join.Kind.MARK;
+    }
   }
 
   /** Without keys, a plain OFFSET and LIMIT. */

@@ -234,7 +234,7 @@ final class DeterminismAnalyzer {
 
   private static Optional<String> findOrderDependence(AggregateExpression call) {
     return switch (call.kind()) {
-      case COUNT, MIN, MAX, PERCENTILE -> Optional.empty();
+      case COUNT, MIN, MAX, PERCENTILE, WINDOW_FUNNEL -> Optional.empty();
       case SUM, SQUARED_DEVIATIONS ->
           call.getType().equals(Types.DOUBLE)
               ? Optional.of("a floating-point sum, average or variance")

@@ -103,21 +103,25 @@ final class AccumulatorSet {
           case PERCENTILE ->
               new PercentileAccumulator(types.size(), workspace, divideBuffer(workspace, allCalls));
           case APPROXIMATE_PERCENTILE -> new DigestAccumulator();
+          case WINDOW_FUNNEL -> new FunnelAccumulator(workspace, divideBuffer(workspace, allCalls));
           case SQUARED_DEVIATIONS -> new SquaredDeviationsAccumulator();
           default -> Accumulator.create(PlanNodes.encodeFunction(call.kind()), types);
         };
-    return call.distinct() ? new DistinctAccumulator(accumulator, types) : accumulator;
+    return call.distinct()
+        ? new DistinctAccumulator(accumulator, types, workspace, divideBuffer(workspace, allCalls))
+        : accumulator;
   }
 
   /** The calls that sort their values share one buffer. */
   private static long divideBuffer(Workspace workspace, List<AggregateCall> calls) {
     return workspace.getBufferBytes()
-        / calls.stream()
-            .map(AggregateCall::kind)
-            .filter(
-                kind ->
-                    kind == AggregateCall.Kind.GROUP_CONCAT
-                        || kind == AggregateCall.Kind.PERCENTILE)
-            .count();
+        / calls.stream().filter(AccumulatorSet::maySortValues).count();
+  }
+
+  private static boolean maySortValues(AggregateCall call) {
+    return switch (call.kind()) {
+      case GROUP_CONCAT, PERCENTILE, WINDOW_FUNNEL -> true;
+      default -> call.distinct();
+    };
   }
 }

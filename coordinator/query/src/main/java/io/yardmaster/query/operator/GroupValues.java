@@ -63,6 +63,10 @@ final class GroupValues {
     return true;
   }
 
+  long getLong(int column) {
+    return batch.getColumn(column).getLong(nextRow - 1);
+  }
+
   double getDouble() {
     return batch.getColumn(VALUE_COLUMN).getDouble(nextRow - 1);
   }

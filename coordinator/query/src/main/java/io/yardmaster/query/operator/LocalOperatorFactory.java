@@ -1,9 +1,11 @@
 package io.yardmaster.query.operator;
 
+import static io.yardmaster.query.operator.WorkspaceOperator.iterateBatches;
+import static io.yardmaster.query.operator.WorkspaceOperator.iterateRows;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import io.yardmaster.admission.SpillFile;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.ExpressionCompiler;
 import io.yardmaster.engine.operator.FilterOperator;
@@ -18,12 +20,17 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.query.plan.PlanNodes;
+import io.yardmaster.query.plan.SplitAggregate;
 import io.yardmaster.query.spill.ExternalSorter;
+import io.yardmaster.query.spill.GraceHashJoin;
+import io.yardmaster.query.spill.ParallelEvaluation;
 import io.yardmaster.query.spill.Workspace;
+import io.yardmaster.query.spill.WorkspaceContext;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators that run on the coordinator. */
@@ -32,36 +39,17 @@ public final class LocalOperatorFactory {
   private static final long MAX_TOP_ROW_COUNT = 10_000;
 
   private final ExpressionCompiler compiler;
-  private final Runnable cancellationCheck;
-  private final Supplier<SpillFile> spillFiles;
-  private final long bufferBytes;
+  private final WorkspaceContext context;
 
   /** Creates a factory whose operators never spill. */
   public LocalOperatorFactory(ExpressionCompiler compiler, Runnable cancellationCheck) {
-    this(
-        compiler,
-        cancellationCheck,
-        () -> {
-          throw new IllegalStateException("An unlimited buffer cannot spill");
-        },
-        Long.MAX_VALUE);
+    this(compiler, WorkspaceContext.createUnlimited(cancellationCheck));
   }
 
-  /**
-   * Creates a factory for one query.
-   *
-   * @param cancellationCheck runs during long computations, and throws to stop them
-   * @param bufferBytes see {@link Workspace#getBufferBytes}
-   */
-  public LocalOperatorFactory(
-      ExpressionCompiler compiler,
-      Runnable cancellationCheck,
-      Supplier<SpillFile> spillFiles,
-      long bufferBytes) {
+  /** Creates a factory for one query. */
+  public LocalOperatorFactory(ExpressionCompiler compiler, WorkspaceContext context) {
     this.compiler = compiler;
-    this.cancellationCheck = cancellationCheck;
-    this.spillFiles = spillFiles;
-    this.bufferBytes = bufferBytes;
+    this.context = context;
   }
 
   /** Returns the root of {@code plan} as an operator over {@code inputs}. */
@@ -79,24 +67,16 @@ public final class LocalOperatorFactory {
       case LogicalPlan.Project project ->
           new ProjectOperator(inputs.getFirst(), project.expressions(), compiler);
       case LogicalPlan.Sort sort -> createSort(sort, inputs.getFirst(), memory);
-      case LogicalPlan.Join join ->
-          OperatorFactory.createJoin(
-              PlanNodes.encodeJoin(join),
-              inputs.getFirst(),
-              inputs.getLast(),
-              memory,
-              compiler,
-              cancellationCheck);
+      case LogicalPlan.Join join -> createJoin(join, inputs.getFirst(), inputs.getLast(), memory);
       case LogicalPlan.Aggregate aggregate ->
           createAggregate(aggregate, inputs.getFirst(), createWorkspace(memory));
-      case LogicalPlan.Window window -> {
-        Workspace workspace = createWorkspace(memory);
-        yield new WorkspaceOperator(
-            inputs.getFirst(),
-            window.types(),
-            workspace,
-            batches -> new WindowEvaluation(window, batches, workspace));
-      }
+      case LogicalPlan.Window window ->
+          createParallelOperator(
+              inputs.getFirst(),
+              window.partitionColumns(),
+              window.types(),
+              createWorkspace(memory),
+              (batches, workspace) -> new WindowEvaluation(window, batches, workspace));
     };
   }
 
@@ -107,11 +87,59 @@ public final class LocalOperatorFactory {
         Types.concat(
             Types.select(inputTypes, aggregate.groupColumns()),
             Lists.transform(aggregate.calls(), AggregateCall::type));
-    return new WorkspaceOperator(
+    // The nodes' aggregates take less time for a row than passing it to another thread does.
+    boolean isCheap = SplitAggregate.isSupportedByNodes(aggregate.calls());
+    return createParallelOperator(
         input,
+        isCheap ? List.of() : aggregate.groupColumns(),
         types,
         workspace,
-        batches -> new HybridAggregation(aggregate, inputTypes, batches, workspace));
+        (batches, own) -> new HybridAggregation(aggregate, inputTypes, batches, own));
+  }
+
+  private static Operator createParallelOperator(
+      Operator input,
+      List<Integer> keyColumns,
+      List<DataType> types,
+      Workspace workspace,
+      ParallelEvaluation.Algorithm algorithm) {
+    return new WorkspaceOperator(
+        List.of(input::close),
+        types,
+        workspace,
+        () ->
+            ParallelEvaluation.applyAlgorithm(
+                algorithm, iterateRows(input), keyColumns, workspace));
+  }
+
+  private Operator createJoin(
+      LogicalPlan.Join join, Operator left, Operator right, MemoryReservation memory) {
+    PlanNode.Join definition = PlanNodes.encodeJoin(join);
+    BinaryOperator<Operator> engineJoin =
+        (probe, build) ->
+            OperatorFactory.createJoin(
+                definition, probe, build, memory, compiler, context.cancellationCheck());
+    if (!join.isPartitionable()) {
+      return engineJoin.apply(left, right);
+    }
+    Workspace workspace = createWorkspace(context.reservations().get());
+    GraceHashJoin algorithm =
+        new GraceHashJoin(
+            new GraceHashJoin.Side(
+                left.getTypes(), Lists.transform(join.keys(), PlanNode.Join.Key::getLeftColumn)),
+            new GraceHashJoin.Side(
+                right.getTypes(), Lists.transform(join.keys(), PlanNode.Join.Key::getRightColumn)),
+            (probe, build) ->
+                iterateBatches(
+                    engineJoin.apply(
+                        new ValuesOperator(left.getTypes(), probe),
+                        new ValuesOperator(right.getTypes(), build))),
+            workspace);
+    return new WorkspaceOperator(
+        List.of(left::close, right::close, memory::release),
+        join.types(),
+        workspace,
+        () -> algorithm.joinRows(iterateRows(left), iterateRows(right)));
   }
 
   private Operator createSort(LogicalPlan.Sort sort, Operator input, MemoryReservation memory) {
@@ -128,16 +156,16 @@ public final class LocalOperatorFactory {
     List<DataType> types = input.getTypes();
     return new LimitOperator(
         new WorkspaceOperator(
-            input,
+            List.of(input::close),
             types,
             workspace,
-            batches -> ExternalSorter.sortBatches(batches, types, sort.keys(), workspace)),
+            () -> ExternalSorter.sortBatches(iterateRows(input), types, sort.keys(), workspace)),
         sort.offset(),
         limit);
   }
 
   private Workspace createWorkspace(MemoryReservation memory) {
-    return new Workspace(memory, bufferBytes, spillFiles, cancellationCheck);
+    return new Workspace(memory, context);
   }
 
   private static Operator createValues(LogicalPlan.Values values) {

@@ -1,6 +1,7 @@
 package io.yardmaster.query.operator;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.yardmaster.engine.operator.Operator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.protocol.DataType;
@@ -8,27 +9,50 @@ import io.yardmaster.query.spill.Workspace;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An operator that may spill. It starts at its first read, and frees everything when it closes. */
 final class WorkspaceOperator implements Operator {
-  private final Operator input;
+  private final List<Runnable> closeActions;
   private final List<DataType> types;
   private final Workspace workspace;
-  private final UnaryOperator<Iterator<Batch>> algorithm;
+  private final Supplier<Iterator<Batch>> algorithm;
   private @Nullable Iterator<Batch> output;
 
-  /** {@code algorithm} maps the input's batches, none of which is empty, to the output's. */
+  /**
+   * {@code closeActions} free what {@code algorithm} uses besides the workspace, such as its
+   * inputs.
+   */
   WorkspaceOperator(
-      Operator input,
+      List<Runnable> closeActions,
       List<DataType> types,
       Workspace workspace,
-      UnaryOperator<Iterator<Batch>> algorithm) {
-    this.input = input;
+      Supplier<Iterator<Batch>> algorithm) {
+    this.closeActions = closeActions;
     this.types = types;
     this.workspace = workspace;
     this.algorithm = algorithm;
+  }
+
+  /** Returns the batches of {@code input} that are not empty. */
+  static Iterator<Batch> iterateRows(Operator input) {
+    return Iterators.filter(iterateBatches(input), batch -> batch.getRowCount() > 0);
+  }
+
+  /** Returns all batches of {@code operator}, and closes it after the last. */
+  static Iterator<Batch> iterateBatches(Operator operator) {
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Batch computeNext() {
+        Batch batch = operator.readBatch();
+        if (batch != null) {
+          return batch;
+        }
+        operator.close();
+        return endOfData();
+      }
+    };
   }
 
   @Override
@@ -39,7 +63,7 @@ final class WorkspaceOperator implements Operator {
   @Override
   public @Nullable Batch readBatch() {
     if (output == null) {
-      output = algorithm.apply(iterateInput());
+      output = algorithm.get();
     }
     return output.hasNext() ? output.next() : null;
   }
@@ -48,19 +72,6 @@ final class WorkspaceOperator implements Operator {
   public void close() {
     output = Collections.emptyIterator();
     workspace.close();
-    input.close();
-  }
-
-  private Iterator<Batch> iterateInput() {
-    return new AbstractIterator<>() {
-      @Override
-      protected @Nullable Batch computeNext() {
-        Batch batch;
-        do {
-          batch = input.readBatch();
-        } while (batch != null && batch.getRowCount() == 0);
-        return batch == null ? endOfData() : batch;
-      }
-    };
+    closeActions.forEach(Runnable::run);
   }
 }

@@ -1,10 +1,15 @@
 package io.yardmaster.query.plan;
 
+import static io.yardmaster.planner.expression.CoordinatorFunctions.needsCoordinator;
+import static io.yardmaster.planner.expression.Expressions.createConjunction;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.planner.expression.CoordinatorFunctions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
@@ -55,19 +60,47 @@ public final class Fragmenter {
   /** With {@code feedsLargeJoin}, the rows stay on storage nodes even if that takes a shuffle. */
   private Subplan distribute(LogicalPlan plan, boolean feedsLargeJoin) {
     return switch (plan) {
-      case LogicalPlan.Scan scan -> scanPlanner.planScan(scan);
+      case LogicalPlan.Scan scan ->
+          needsCoordinator(scan.predicate())
+              ? splitScanPredicate(scan)
+              : scanPlanner.planScan(scan);
+      case LogicalPlan.Filter filter when needsCoordinator(filter.predicate()) ->
+          planOnCoordinator(filter);
       case LogicalPlan.Filter filter ->
           distribute(filter.input(), feedsLargeJoin).addOperator(filter);
       case Project project -> addProject(distribute(project.input(), feedsLargeJoin), project);
       case Aggregate aggregate ->
           restoreZeroCounts(distributeAggregate(aggregate, feedsLargeJoin), aggregate);
+      case Join join when needsCoordinator(join.residual()) -> planOnCoordinator(join);
       case Join join -> distributeJoin(join, feedsLargeJoin);
       case Sort sort -> distributeSort(sort);
       case LogicalPlan.Values _, LogicalPlan.UnionAll _, LogicalPlan.Window _ ->
-          Subplan.onCoordinator(
-              new Operation(
-                  plan, plan.getInputs().stream().map(this::createPhysicalPlan).toList()));
+          planOnCoordinator(plan);
     };
+  }
+
+  private Subplan planOnCoordinator(LogicalPlan plan) {
+    return Subplan.onCoordinator(
+        new Operation(plan, plan.getInputs().stream().map(this::createPhysicalPlan).toList()));
+  }
+
+  /** Leaves the nodes those conjuncts that they can evaluate. */
+  private Subplan splitScanPredicate(LogicalPlan.Scan scan) {
+    List<Expr> localConjuncts = new ArrayList<>();
+    List<Expr> nodeConjuncts = new ArrayList<>();
+    for (Expr conjunct : requireNonNull(scan.predicate()).getConjuncts()) {
+      (needsCoordinator(conjunct) ? localConjuncts : nodeConjuncts).add(conjunct);
+    }
+    LogicalPlan nodeScan =
+        new LogicalPlan.Scan(
+            scan.tableId(),
+            scan.partitionNames(),
+            scan.columns(),
+            nodeConjuncts.isEmpty() ? null : createConjunction(nodeConjuncts),
+            scan.estimatedRowCount());
+    return planOnCoordinator(
+        new LogicalPlan.Filter(
+            nodeScan, createConjunction(localConjuncts), scan.estimatedRowCount()));
   }
 
   private Subplan distributeSort(Sort sort) {
@@ -225,8 +258,7 @@ public final class Fragmenter {
   }
 
   private Subplan distributeLargeJoin(Join join, Subplan left, Subplan right) {
-    // A NULL key on either side of a mark join decides the marks of rows with any other key.
-    boolean canShuffle = !join.keys().isEmpty() && join.kind() != PlanNode.Join.Kind.MARK;
+    boolean canShuffle = join.isPartitionable();
     boolean canReplicate =
         !keepsUnmatchedRightRows(join) && left.maxFragmentCount() <= limits.shuffleWidth();
     if (!left.isDistributed() || !right.isDistributed() || !(canShuffle || canReplicate)) {
@@ -273,7 +305,9 @@ public final class Fragmenter {
   }
 
   private static Subplan addProject(Subplan input, Project project) {
-    return input.addOperator(
+    boolean isLocal = Iterables.any(project.expressions(), CoordinatorFunctions::needsCoordinator);
+    Subplan rows = isLocal ? input.gatherRows(null) : input;
+    return rows.addOperator(
         project,
         index ->
             Iterables.indexOf(

@@ -15,6 +15,7 @@ import io.yardmaster.query.dispatch.StageOutput;
 import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
+import io.yardmaster.query.spill.WorkspaceContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,9 +51,12 @@ public final class AttemptResources {
     this.operatorFactory =
         new LocalOperatorFactory(
             services.compiler(),
-            control::checkRunning,
-            services.admission().getSpillSpace().new QueryFiles()::createFile,
-            memory.getBufferBytes());
+            new WorkspaceContext(
+                control::checkRunning,
+                memory.getBufferBytes(),
+                memory::createReservation,
+                services.admission().getSpillSpace().new QueryFiles()::createFile,
+                tasks -> services.admission().getWorkerThreads().tryStartTasks(control, tasks)));
   }
 
   public RequestControl getControl() {

@@ -85,7 +85,7 @@ final class PageFile {
   }
 
   /** Returns the size of a copy, in which rows no longer share their strings. */
-  private static long measureRows(Batch batch) {
+  static long measureRows(Batch batch) {
     long byteCount = (long) Long.BYTES * batch.getRowCount() * batch.getColumnCount();
     for (int column = 0; column < batch.getColumnCount(); column++) {
       byteCount += batch.getColumn(column).sumStringLengths();

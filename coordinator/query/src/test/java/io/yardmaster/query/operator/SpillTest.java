@@ -9,7 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.AdmissionSettings;
-import io.yardmaster.admission.SpillSpace;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.function.BuiltInFunctions;
@@ -27,16 +27,18 @@ import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.WindowCall;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.spill.WorkspaceContext;
 import io.yardmaster.query.testing.ManualEventLoop;
 import io.yardmaster.sql.tree.WindowDefinition.Frame;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -80,12 +83,13 @@ class SpillTest {
   private final Batch rows = createRows();
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final MemoryPool pool = new MemoryPool("limit", Long.MAX_VALUE);
+  private final List<Thread> workers = new ArrayList<>();
   private @TempDir Path directory;
-  private SpillSpace spillSpace;
+  private Admission admission;
 
   @BeforeEach
   void setUp() {
-    spillSpace = createSpillSpace("1GiB", registry);
+    admission = createAdmission("1GiB", registry);
   }
 
   @AfterEach
@@ -99,6 +103,7 @@ class SpillTest {
                 .value())
         .isZero();
     assertThat(directory).isEmptyDirectory();
+    assertThat(workers).noneMatch(Thread::isAlive);
   }
 
   @ParameterizedTest
@@ -145,6 +150,7 @@ class SpillTest {
     assertSameRowsWhenSpilled(
         new LogicalPlan.Window(
             INPUT, List.of(partitionColumn), List.of(createKey(SHIPMENT, 0)), calls));
+    assertThat(workers).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -169,14 +175,50 @@ class SpillTest {
   }
 
   @Test
+  void countsMoreDistinctValuesThanFitInTheBuffer() {
+    List<AggregateCall> calls =
+        List.of(
+            new AggregateCall(
+                AggregateCall.Kind.COUNT,
+                List.of(WEIGHT, NOTE, HUB),
+                true,
+                List.of(),
+                Types.BIGINT),
+            new AggregateCall(
+                AggregateCall.Kind.SUM, List.of(SHIPMENT), true, List.of(), Types.BIGINT));
+
+    assertSameRowsWhenSpilled(new LogicalPlan.Aggregate(INPUT, List.of(), calls, 1));
+  }
+
+  /** The rows with a NULL key exceed the buffer at every depth of partitioning. */
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"})
+  void joinsARightInputLargerThanTheBuffer(PlanNode.Join.Kind kind) {
+    PlanNode.Join.Key manyToOne =
+        PlanNode.Join.Key.newBuilder().setLeftColumn(ID).setRightColumn(SHIPMENT).build();
+    PlanNode.Join.Key nullable =
+        PlanNode.Join.Key.newBuilder().setLeftColumn(AMOUNT).setRightColumn(AMOUNT).build();
+
+    assertSameRowsWhenSpilled(
+        new LogicalPlan.Join(kind, INPUT, INPUT, List.of(manyToOne), null, 1));
+    assertSameRowsWhenSpilled(new LogicalPlan.Join(kind, INPUT, INPUT, List.of(nullable), null, 1));
+  }
+
+  @Test
   void namesTheSettingWhenTheSpillSpaceIsTooSmall() {
-    spillSpace = createSpillSpace("64KiB", new SimpleMeterRegistry());
+    admission = createAdmission("64KiB", new SimpleMeterRegistry());
     LogicalPlan sort =
         new LogicalPlan.Sort(INPUT, List.of(createKey(NOTE, 0)), 0, OptionalLong.empty());
+    LogicalPlan parallelAggregate =
+        new LogicalPlan.Aggregate(
+            INPUT,
+            List.of(ID),
+            List.of(createCall(AggregateCall.Kind.PERCENTILE, Types.DOUBLE, WEIGHT, FRACTION)),
+            1);
 
     // A second failure would be a rejection if the first had kept its space.
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> runPlan(sort, SMALL_BUFFER_BYTES))
+    for (LogicalPlan plan : List.of(sort, parallelAggregate, sort)) {
+      assertThatThrownBy(() -> runPlan(plan, SMALL_BUFFER_BYTES))
           .hasFieldOrPropertyWithValue("code", ErrorCode.MEMORY_LIMIT)
           .hasMessageContaining("query_max_spill_bytes=65536");
     }
@@ -216,19 +258,21 @@ class SpillTest {
   }
 
   private List<String> runPlan(LogicalPlan plan, long bufferBytes) {
-    Iterator<Batch> batches =
-        IntStream.range(0, ROW_COUNT / 500)
-            .mapToObj(index -> rows.slice(index * 500, (index + 1) * 500))
-            .iterator();
+
     List<String> result = new ArrayList<>();
     try (Operator operator =
         new LocalOperatorFactory(
                 BuiltInFunctions.COMPILER,
-                () -> {},
-                spillSpace.new QueryFiles()::createFile,
-                bufferBytes)
+                new WorkspaceContext(
+                    () -> {},
+                    bufferBytes,
+                    pool::createReservation,
+                    admission.getSpillSpace().new QueryFiles()::createFile,
+                    this::startWorkers))
             .createOperator(
-                plan, List.of(new ValuesOperator(TYPES, batches)), pool.createReservation())) {
+                plan,
+                plan.getInputs().stream().map(_ -> createInput()).toList(),
+                pool.createReservation())) {
       for (Batch batch = operator.readBatch(); batch != null; batch = operator.readBatch()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           result.add(batch.getRow(row).toString());
@@ -238,12 +282,30 @@ class SpillTest {
     return result;
   }
 
-  private SpillSpace createSpillSpace(String maxBytes, MeterRegistry meterRegistry) {
+  private Operator createInput() {
+    return new ValuesOperator(
+        TYPES,
+        IntStream.range(0, ROW_COUNT / 500)
+            .mapToObj(index -> rows.slice(index * 500, (index + 1) * 500))
+            .iterator());
+  }
+
+  private List<Thread> startWorkers(List<Consumer<Runnable>> tasks) {
+    List<Thread> threads =
+        admission
+            .getWorkerThreads()
+            .tryStartTasks(new RequestControl(admission, "analyst", Duration.ofHours(1)), tasks);
+    workers.addAll(threads);
+    return threads;
+  }
+
+  private Admission createAdmission(String maxBytes, MeterRegistry meterRegistry) {
     Settings settings =
         Settings.DEFAULTS
             .with(AdmissionSettings.SPILL_DIRECTORY, directory.toString())
+            .with(AdmissionSettings.WORKER_THREAD_COUNT, "4")
             .with(AdmissionSettings.MAX_SPILL_BYTES, maxBytes);
-    return new Admission(settings, meterRegistry, new ManualEventLoop()).getSpillSpace();
+    return new Admission(settings, meterRegistry, new ManualEventLoop());
   }
 
   /** The values include those that share a sort prefix with another value or with NULL. */

@@ -75,6 +75,26 @@ class LargeQueryTest {
           rowCount,
           "SELECT count_if(route = 's0,s1,s2,s3,s4') FROM (SELECT group_concat(status ORDER BY time) route FROM scans GROUP BY shipment) t",
           shipmentCount);
+      checkRow(
+          statement,
+          "latest status joined with its scans",
+          rowCount,
+          "SELECT count_if(l.status = 's4'), count_if(l.status = s.status) FROM scans s JOIN (SELECT shipment, status FROM scans QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY time DESC) = 1) l USING (shipment)",
+          rowCount,
+          shipmentCount);
+      checkRow(
+          statement,
+          "distinct count beside a percentile",
+          rowCount,
+          "SELECT count(DISTINCT shipment), percentile_approx(hub, 1) FROM scans",
+          shipmentCount,
+          HUB_COUNT - 1);
+      checkRow(
+          statement,
+          "window_funnel",
+          rowCount,
+          "SELECT count_if(steps = 3) FROM (SELECT window_funnel(1000000000, 'default', seconds_add('2020-01-01', time), status = 's0', status = 's2', status = 's4', status = 's1') steps FROM scans GROUP BY shipment) t",
+          shipmentCount);
       checkRow(statement, "median", rowCount, "SELECT 2 * median(time) FROM scans", rowCount - 1);
       checkRow(
           statement,

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs pandas and Spark, which it installs from conda-forge. Skipped without micromamba. */
+/** Runs programs that it installs from conda-forge. Skipped without micromamba. */
 @Tag("long")
 class BatchProgramTest {
   private static final Path TOOLS_DIRECTORY =
@@ -37,6 +37,24 @@ class BatchProgramTest {
   @Test
   void pandasStoresAFrameAtDefaultOptions() throws Exception {
     runScript("pandas", List.of("pandas=3", "sqlalchemy=2", "pymysql"), url);
+  }
+
+  @Test
+  void supersetUploadsAFileAndDrawsCharts() throws Exception {
+    // Superset 4.1 declares no upper bounds for these three, and fails with later versions.
+    runScript(
+        "superset",
+        List.of("superset=4.1", "pymysql", "flask-limiter<3.13", "marshmallow<4", "setuptools<81"),
+        url);
+  }
+
+  @Test
+  void driverOfDbtWritesAndReads() throws Exception {
+    runScript(
+        "mysql_connector",
+        List.of("mysql-connector-python"),
+        client.mysqlAddress(),
+        database.name());
   }
 
   @Test
