@@ -6,6 +6,7 @@ import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.planner.plan.LogicalPlan.Aggregate;
+import io.yardmaster.planner.plan.LogicalPlan.Explode;
 import io.yardmaster.planner.plan.LogicalPlan.Filter;
 import io.yardmaster.planner.plan.LogicalPlan.Join;
 import io.yardmaster.planner.plan.LogicalPlan.Project;
@@ -73,6 +74,12 @@ final class PlanInstantiator {
               new Sort(instantiatePlan(sort.input()), sort.keys(), sort.offset(), sort.limit()));
       case UnionAll union ->
           new UnionAll(union.inputs().stream().map(this::instantiatePlan).toList());
+      case Explode explode ->
+          new Explode(
+              instantiatePlan(explode.input()),
+              explode.generator(),
+              explode.outer(),
+              explode.estimatedRowCount());
       case Window window ->
           new Window(
               instantiatePlan(window.input()),

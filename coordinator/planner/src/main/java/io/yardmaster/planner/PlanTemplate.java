@@ -13,7 +13,6 @@ import io.yardmaster.planner.plan.ResultColumn;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +86,7 @@ record PlanTemplate(
           case LogicalPlan.Filter filter -> Stream.of(filter.predicate());
           case LogicalPlan.Join join -> Stream.ofNullable(join.residual());
           case LogicalPlan.Project project -> project.expressions().stream();
-          case LogicalPlan.Values values
-              when values.rows() instanceof Collection<List<Constant>> rows ->
-              rows.stream().flatMap(List::stream);
+
           default -> Stream.empty();
         };
     return BYTES_PER_NODE * (1 + plan.types().size())

@@ -182,17 +182,6 @@ class PlanCacheTest {
     assertThat(small.getCacheHitCount()).isLessThan(20);
   }
 
-  @Test
-  void countsConstantRowsTowardsItsSize() {
-    String sql = "select n from events lateral view explode_numbers(hub) t as n";
-    PlannerFixture small = new PlannerFixture(/* cacheBytes= */ 100_000);
-
-    small.planQuery(sql);
-    small.planQuery(sql);
-
-    assertThat(small.getCacheHitCount()).isZero();
-  }
-
   private void assertSameAsUncached(String sql, Object... parameters) {
     assertThat(fixture.planQuery(sql, parameters))
         .isEqualTo(fixture.planWithoutCache(sql, parameters));

@@ -10,9 +10,10 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.expression.Coercions;
-import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.plan.Generator;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.Syntax;
@@ -21,17 +22,12 @@ import io.yardmaster.sql.tree.TableReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.JoinRelType;
 
-/**
- * Binds LATERAL VIEW and table functions. Storage nodes have no operator that expands a row, so a
- * lateral view is a join with a table of element indexes (journal/everyday-sql.md).
- */
+/** Binds LATERAL VIEW and table functions. */
 record GeneratorBinder(BindingContext context, Scope scope) {
-  private static final int MAX_LENGTH_BITS = 10;
-  private static final long MAX_ELEMENT_COUNT = (1 << MAX_LENGTH_BITS) - 1;
   private static final List<String> MATERIALIZED_VIEW_COLUMNS =
       List.of(
           "Id",
@@ -46,8 +42,11 @@ record GeneratorBinder(BindingContext context, Scope scope) {
           "MvPartitionInfo",
           "SyncWithBaseTables");
 
-  /** The length of each row's list, and the element at an index from 0. */
-  private record Elements(Expr count, UnaryOperator<Expr> getter) {}
+  /**
+   * Rows that start with the columns of a lateral view's input, and the value of each one's
+   * element.
+   */
+  private record Expansion(RelNode node, Expr element) {}
 
   Relation bindTableFunction(TableReference.TableFunction function) {
     List<String> properties =
@@ -72,78 +71,78 @@ record GeneratorBinder(BindingContext context, Scope scope) {
   Relation bindLateralView(TableReference.LateralView view, Relation input) {
     context.getLimits().countJoin();
     String name = view.generator().name();
-    Elements elements =
-        bindElements(
+    Expansion expansion =
+        expandRows(
+            input,
             name.replaceFirst("_outer$", ""),
             view.generator().arguments(),
-            createBinder(input.fields()));
-    Relation indexes = createIndexTable();
-    int width = Algebra.getWidth(input.node());
-    Expr index = new Expr.ColumnReference(width + 1, Types.BIGINT);
-    Expr count =
-        resolveCall(
-            "fail if",
-            resolveCall(">", elements.count(), createConstant(MAX_ELEMENT_COUNT)),
-            createConstant("LATERAL VIEW expands a row to at most " + MAX_ELEMENT_COUNT),
-            elements.count());
-    List<Expr> conjuncts =
-        List.of(
-            resolveCall(
-                "=",
-                resolveCall("bit length", count),
-                new Expr.ColumnReference(width, Types.BIGINT)),
-            resolveCall("<", index, elements.count()));
+            view.outer() || name.endsWith("_outer"));
     List<Field> fields = new ArrayList<>(input.fields());
     fields.add(
         new Field(
             List.of(view.alias()),
             view.columnName(),
-            Coercions.ensureType(elements.getter().apply(index)),
+            Coercions.ensureType(expansion.element()),
             null,
             Field.Visibility.VISIBLE));
-    JoinRelType type =
-        view.outer() || name.endsWith("_outer") ? JoinRelType.LEFT : JoinRelType.INNER;
-    return new Relation(
-        context.getAlgebra().createJoin(type, input.node(), indexes.node(), conjuncts), fields);
+    return new Relation(expansion.node(), fields);
   }
 
-  private Elements bindElements(
-      String name, List<SqlExpression> arguments, ExpressionBinder binder) {
+  private Expansion expandRows(
+      Relation input, String name, List<SqlExpression> arguments, boolean outer) {
     if (name.equals("explode")
         && arguments.size() == 1
         && arguments.getFirst() instanceof SqlExpression.Call list) {
       return list.name().equals("array")
-          ? listElements(binder.bindExpressions(list.arguments()))
-          : bindElements(list.name(), list.arguments(), binder);
+          ? expandArrayLiteral(input, list.arguments(), outer)
+          : expandRows(input, list.name(), list.arguments(), outer);
     }
-    if (!name.matches(
-        "split_by_string|explode_(split|numbers|json_array_(int|double|string|json))")) {
-      throw Syntax.createUnsupportedError("LATERAL VIEW over this form of %.100s".formatted(name));
+    Generator generator = getGenerator(name);
+    List<Expr> values = createBinder(input.fields()).bindExpressions(arguments);
+    List<Expr> columns = new ArrayList<>(Algebra.getColumns(input.node()));
+    columns.add(
+        context.getFunctions().resolveCall(name.replaceFirst("_array_.*", "") + " list", values));
+    if (generator == Generator.SPLIT) {
+      columns.add(resolveCall("split delimiter", values.getLast()));
     }
-    List<Expr> values = binder.bindExpressions(arguments);
-    return new Elements(
-        context.getFunctions().resolveCall(name.replaceFirst("_array_.*", "") + " count", values),
-        index ->
-            context
-                .getFunctions()
-                .resolveCall(name + " element", Expressions.concatLists(values, List.of(index))));
+    RelNode node =
+        new ExplodeNode(
+            context.getAlgebra().createProjection(input.node(), columns), generator, outer);
+    Expr element = Algebra.getColumns(node).getLast();
+    return new Expansion(
+        node,
+        generator == Generator.JSON_ARRAY ? resolveCall(name + " element", element) : element);
   }
 
-  private Elements listElements(List<Expr> values) {
-    return new Elements(
-        createConstant((long) values.size()),
-        index -> context.getFunctions().selectByIndex(index, 0, values));
+  private static Generator getGenerator(String name) {
+    return switch (name) {
+      case "explode_numbers" -> Generator.NUMBERS;
+      case "explode_split", "split_by_string" -> Generator.SPLIT;
+      case "explode_json_array_int",
+          "explode_json_array_double",
+          "explode_json_array_string",
+          "explode_json_array_json" ->
+          Generator.JSON_ARRAY;
+      default ->
+          throw Syntax.createUnsupportedError(
+              "LATERAL VIEW over this form of %.100s".formatted(name));
+    };
   }
 
-  /** A row joins the indexes for the bit length of its count, of which it keeps at least half. */
-  private Relation createIndexTable() {
-    List<List<Expr.Constant>> rows = new ArrayList<>();
-    for (long bitLength = 1; bitLength <= MAX_LENGTH_BITS; bitLength++) {
-      for (long index = 0; index < (1L << bitLength) - 1; index++) {
-        rows.add(List.of(createConstant(bitLength), createConstant(index)));
-      }
-    }
-    return createRelation(List.of("bit_length", "index"), Types.BIGINT, rows, rows.size());
+  /** A list of fixed length is a join with its indexes, which storage nodes can run. */
+  private Expansion expandArrayLiteral(
+      Relation input, List<SqlExpression> elements, boolean outer) {
+    RelNode node =
+        context
+            .getAlgebra()
+            .createJoin(
+                outer ? JoinRelType.LEFT : JoinRelType.INNER,
+                input.node(),
+                createNumbers(elements.size()).node(),
+                List.of());
+    List<Expr> values = createBinder(input.fields()).bindExpressions(elements);
+    return new Expansion(
+        node, context.getFunctions().selectByIndex(Algebra.getColumns(node).getLast(), 0, values));
   }
 
   private Relation createNumbers(List<String> properties) {
@@ -157,6 +156,10 @@ record GeneratorBinder(BindingContext context, Scope scope) {
           "Invalid properties %.100s of numbers, expected 'number' = 'row count'"
               .formatted(properties));
     }
+    return createNumbers(rowCount);
+  }
+
+  private Relation createNumbers(long rowCount) {
     return createRelation(
         List.of("number"),
         Types.BIGINT,

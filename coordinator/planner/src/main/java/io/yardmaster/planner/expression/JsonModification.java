@@ -1,15 +1,12 @@
 package io.yardmaster.planner.expression;
 
 import static io.yardmaster.engine.expression.Parameter.STRING;
+import static io.yardmaster.planner.expression.JsonDocuments.MAPPER;
+import static io.yardmaster.planner.expression.JsonDocuments.MAX_DEPTH;
+import static io.yardmaster.planner.expression.JsonDocuments.parseDocument;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -32,23 +29,6 @@ enum JsonModification {
   JSON_REPLACE,
   JSON_REMOVE;
 
-  /** The engine's functions read a deeper document as NULL. */
-  private static final int MAX_DEPTH = 100;
-
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-                  .streamWriteConstraints(
-                      StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-                  .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
-
   ScalarFunction createFunction() {
     Signature signature =
         this == JSON_REMOVE
@@ -59,15 +39,6 @@ enum JsonModification {
         signature,
         Types.STRING,
         ArgumentRow.implement(this::modifyDocument));
-  }
-
-  /** Throws for an invalid document, which an UPDATE would otherwise replace with NULL. */
-  static JsonNode parseDocument(String text) {
-    try {
-      return MAPPER.readValue(text, JsonNode.class);
-    } catch (JsonProcessingException | NumberFormatException _) {
-      throw EngineException.evaluationError("Invalid JSON document='%.100s'".formatted(text));
-    }
   }
 
   private String modifyDocument(ArgumentRow arguments) {

@@ -44,7 +44,7 @@ sealed interface JsonPathStep {
       return new Member(step.group("name"));
     }
     if (step.group("quoted") != null) {
-      return new Member(JsonModification.parseDocument(step.group("quoted")).textValue());
+      return new Member(JsonDocuments.parseDocument(step.group("quoted")).textValue());
     }
     return new Element(step.group("index") == null ? -1 : Integer.parseInt(step.group("index")));
   }

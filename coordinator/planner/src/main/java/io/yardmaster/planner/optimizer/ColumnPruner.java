@@ -1,8 +1,10 @@
 package io.yardmaster.planner.optimizer;
 
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.Set;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
@@ -31,6 +33,18 @@ public final class ColumnPruner extends RelFieldTrimmer {
     return result(
         source.selectColumns(usedColumns.asList()),
         createMapping(usedColumns, Algebra.getWidth(source)));
+  }
+
+  public TrimResult trimFields(
+      ExplodeNode explode, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    int elementIndex = explode.getElementIndex();
+    ImmutableBitSet inputColumns =
+        usedColumns.union(
+            ImmutableBitSet.range(elementIndex, Algebra.getWidth(explode.getInput())));
+    TrimResult input = trimChild(explode, explode.getInput(), inputColumns, extraFields);
+    return result(
+        explode.withInput(selectColumns(input, inputColumns)),
+        createMapping(usedColumns.set(elementIndex), elementIndex + 1));
   }
 
   @Override
@@ -69,8 +83,15 @@ public final class ColumnPruner extends RelFieldTrimmer {
     if (usedColumns.isEmpty() || usedColumns.cardinality() == mapping.getTargetCount()) {
       return trimmed;
     }
+    return result(
+        selectColumns(trimmed, usedColumns), createMapping(usedColumns, mapping.getSourceCount()));
+  }
+
+  /** {@code columns} are indexes from before the trimming. */
+  private RelNode selectColumns(TrimResult trimmed, ImmutableBitSet columns) {
     builder.push(trimmed.left);
-    builder.project(builder.fields(Mappings.apply2(mapping, usedColumns.asList())));
-    return result(builder.build(), createMapping(usedColumns, mapping.getSourceCount()));
+    return builder
+        .project(builder.fields(Mappings.apply2(trimmed.right, columns.asList())))
+        .build();
   }
 }

@@ -1,6 +1,7 @@
 package io.yardmaster.planner.optimizer;
 
 import io.yardmaster.planner.algebra.EngineOperators;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import java.util.List;
 import org.apache.calcite.plan.RelOptRuleCall;
 import org.apache.calcite.plan.RelOptUtil;
@@ -49,7 +50,7 @@ final class FallibleFilterRule extends RelRule<RelRule.Config> {
     }
   }
 
-  private static RelNode createFilter(RelNode input, List<RexNode> conjuncts) {
+  static RelNode createFilter(RelNode input, List<RexNode> conjuncts) {
     return LogicalFilter.create(
         input, RexUtil.composeConjunction(input.getCluster().getRexBuilder(), conjuncts));
   }
@@ -67,6 +68,7 @@ final class FallibleFilterRule extends RelRule<RelRule.Config> {
 
   private static boolean containsJoin(RelNode node) {
     return node.stripped() instanceof Join
+        || node.stripped() instanceof ExplodeNode
         || node.stripped().getInputs().stream().anyMatch(FallibleFilterRule::containsJoin);
   }
 

@@ -6,6 +6,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ColumnList;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.ExpressionConverter;
 import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
@@ -62,6 +63,8 @@ final class PlanConverter {
       case Project project -> convertProject(project);
       case Aggregate aggregate -> convertAggregate(aggregate);
       case Join join -> convertJoin(join);
+      case ExplodeNode explode ->
+          explode.toPlan(convertNode(explode.getInput()), estimator.estimateRowCount(explode));
       case Sort sort ->
           new LogicalPlan.Sort(
               convertNode(sort.getInput()),

@@ -1,9 +1,15 @@
 package io.yardmaster.planner.optimizer;
 
+import static io.yardmaster.planner.optimizer.FallibleFilterRule.createFilter;
+
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.RelOptRuleCall;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.plan.RelRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
@@ -26,6 +32,7 @@ final class PredicatePushDown {
                   new FallibleFilterRule(),
                   new FilterIntoJoin(),
                   new JoinConditionPush(),
+                  new FilterBelowExplode(),
                   matchMovableFilter(CoreRules.FILTER_MERGE.config, Filter.class).toRule(),
                   matchMovableFilter(CoreRules.FILTER_PROJECT_TRANSPOSE.config, Project.class)
                       .toRule(),
@@ -66,6 +73,28 @@ final class PredicatePushDown {
                     .operand(Filter.class)
                     .predicate(FallibleFilterRule::isMovable)
                     .oneInput(input -> input.operand(inputClass).anyInputs()));
+  }
+
+  private static final class FilterBelowExplode extends RelRule<RelRule.Config> {
+    FilterBelowExplode() {
+      super(matchMovableFilter(CoreRules.FILTER_MERGE.config, ExplodeNode.class));
+    }
+
+    @Override
+    public void onMatch(RelOptRuleCall call) {
+      Filter filter = call.rel(0);
+      ExplodeNode explode = call.rel(1);
+      List<RexNode> above = new ArrayList<>();
+      List<RexNode> below = new ArrayList<>();
+      for (RexNode conjunct : RelOptUtil.conjunctions(filter.getCondition())) {
+        boolean usesElement = RelOptUtil.InputFinder.bits(conjunct).get(explode.getElementIndex());
+        (usesElement ? above : below).add(conjunct);
+      }
+      if (!below.isEmpty()) {
+        RelNode elements = explode.withInput(createFilter(explode.getInput(), below));
+        call.transformTo(above.isEmpty() ? elements : createFilter(elements, above));
+      }
+    }
   }
 
   // Both rules would rewrite a = x AND a = y to a = x AND x = y. That keeps TRUE but exchanges

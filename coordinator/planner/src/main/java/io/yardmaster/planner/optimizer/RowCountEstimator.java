@@ -2,6 +2,7 @@ package io.yardmaster.planner.optimizer;
 
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.IdentityHashMap;
 import org.apache.calcite.rel.RelNode;
@@ -18,6 +19,7 @@ import org.apache.calcite.rel.metadata.RelMdUtil;
 final class RowCountEstimator {
   private static final double GROUPS_PER_ROW = 0.1;
   private static final double SEMI_JOIN_SELECTIVITY = 0.25;
+  private static final double ELEMENTS_PER_LIST = 5;
 
   private final IdentityHashMap<RelNode, Estimate> estimates = new IdentityHashMap<>();
 
@@ -52,6 +54,8 @@ final class RowCountEstimator {
       case Union union ->
           Estimate.ofRows(union.getInputs().stream().mapToDouble(this::estimateRowCount).sum());
       case Join join -> estimateJoin(join);
+      case ExplodeNode explode ->
+          Estimate.ofRows(estimateRowCount(explode.getInput()) * ELEMENTS_PER_LIST);
       default -> getEstimate(node.getInput(0));
     };
   }

@@ -32,6 +32,7 @@ public sealed interface LogicalPlan {
       case Aggregate aggregate -> List.of(aggregate.input());
       case Sort sort -> List.of(sort.input());
       case Window window -> List.of(window.input());
+      case Explode explode -> List.of(explode.input());
       case Join join -> List.of(join.left(), join.right());
       case UnionAll union -> union.inputs();
     };
@@ -161,6 +162,23 @@ public sealed interface LogicalPlan {
     @Override
     public double estimatedRowCount() {
       return inputs.stream().mapToDouble(LogicalPlan::estimatedRowCount).sum();
+    }
+  }
+
+  /**
+   * One row for each element that {@code generator} makes of an input row. The element replaces the
+   * generator's arguments, which are the last input columns.
+   *
+   * @param outer whether a row without elements is kept, with NULL
+   */
+  record Explode(LogicalPlan input, Generator generator, boolean outer, double estimatedRowCount)
+      implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      List<DataType> inputTypes = input.types();
+      return Types.concat(
+          inputTypes.subList(0, inputTypes.size() - generator.getArgumentCount()),
+          List.of(generator.getElementType()));
     }
   }
 

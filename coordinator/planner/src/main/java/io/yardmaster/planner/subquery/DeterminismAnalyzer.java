@@ -6,6 +6,7 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.ExpressionConverter;
 import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
@@ -114,6 +115,7 @@ final class DeterminismAnalyzer {
       case Sort sort -> analyzeSort(sort);
       case Join join -> analyzeJoin(join);
       case Union union -> analyzeUnion(union);
+      case ExplodeNode explode -> analyzeExplode(explode);
       default -> throw new IllegalArgumentException("Unexpected operator=" + node);
     };
   }
@@ -122,6 +124,16 @@ final class DeterminismAnalyzer {
     Causes input = analyzeNode(filter.getInput());
     Expr condition = converter.toEngine(filter.getCondition());
     return new Causes(input.findMultisetCause(List.of(condition)), input.columnCauses());
+  }
+
+  private Causes analyzeExplode(ExplodeNode explode) {
+    Causes input = analyzeNode(explode.getInput());
+    List<Expr> inputColumns = Algebra.getColumns(explode.getInput());
+    int elementIndex = explode.getElementIndex();
+    List<Optional<String>> columns = new ArrayList<>(input.columnCauses().subList(0, elementIndex));
+    columns.add(Optional.empty());
+    return new Causes(
+        input.findMultisetCause(inputColumns.subList(elementIndex, inputColumns.size())), columns);
   }
 
   private Causes analyzeProject(Project project) {

@@ -8,6 +8,7 @@ import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.ExpressionConverter;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
@@ -66,6 +67,7 @@ final class DomainPushDown {
       case Aggregate aggregate -> pushIntoAggregate(aggregate);
       case Sort sort -> pushIntoSort(sort);
       case Join join -> pushIntoJoin(join);
+      case ExplodeNode explode -> explode.withInput(pushInto(explode.getInput()));
       case Union union ->
           algebra.createUnionAll(union.getInputs().stream().map(this::pushInto).toList());
       default -> throw new IllegalArgumentException("Unexpected operator=" + node);

@@ -66,6 +66,8 @@ public final class LocalOperatorFactory {
               compiler.compileFilter(filter.predicate(), inputs.getFirst().getTypes()));
       case LogicalPlan.Project project ->
           new ProjectOperator(inputs.getFirst(), project.expressions(), compiler);
+      case LogicalPlan.Explode explode ->
+          new ExplodeOperator(explode, inputs.getFirst(), context.cancellationCheck());
       case LogicalPlan.Sort sort -> createSort(sort, inputs.getFirst(), memory);
       case LogicalPlan.Join join -> createJoin(join, inputs.getFirst(), inputs.getLast(), memory);
       case LogicalPlan.Aggregate aggregate ->

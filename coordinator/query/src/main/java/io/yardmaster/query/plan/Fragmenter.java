@@ -74,7 +74,10 @@ public final class Fragmenter {
       case Join join when needsCoordinator(join.residual()) -> planOnCoordinator(join);
       case Join join -> distributeJoin(join, feedsLargeJoin);
       case Sort sort -> distributeSort(sort);
-      case LogicalPlan.Values _, LogicalPlan.UnionAll _, LogicalPlan.Window _ ->
+      case LogicalPlan.Values _,
+          LogicalPlan.UnionAll _,
+          LogicalPlan.Window _,
+          LogicalPlan.Explode _ ->
           planOnCoordinator(plan);
     };
   }

@@ -100,6 +100,8 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
           addPredicate(join.residual());
           lengths = Arrays.copyOf(lengths, join.types().size());
         }
+        // An element is a part of the argument that it replaces.
+        case LogicalPlan.Explode _ -> lengths = Arrays.copyOf(lengths, plan.types().size());
         case LogicalPlan.Sort _, LogicalPlan.UnionAll _ -> {}
         case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
           // They select or concatenate their input, and the engine counts their memory.

@@ -25,7 +25,11 @@ public final class PlanNodes {
       case LogicalPlan.Aggregate aggregate -> node.setAggregate(encodeAggregate(aggregate));
       case LogicalPlan.Join join -> node.setJoin(encodeJoin(join));
       case LogicalPlan.Sort sort -> node.setSort(encodeSort(sort));
-      case LogicalPlan.Scan _, LogicalPlan.Values _, LogicalPlan.UnionAll _, LogicalPlan.Window _ ->
+      case LogicalPlan.Scan _,
+          LogicalPlan.Values _,
+          LogicalPlan.UnionAll _,
+          LogicalPlan.Window _,
+          LogicalPlan.Explode _ ->
           throw new IllegalArgumentException(
               "Not an operation of a fragment: " + operator.getClass().getSimpleName());
     };

@@ -113,6 +113,12 @@ public final class PlanPrinter {
                     aggregate.calls(),
                     call -> defineColumn(outputs) + "=" + formatAggregateCall(call, columns));
           }
+          case LogicalPlan.Explode explode ->
+              "Explode "
+                  + explode.generator()
+                  + (explode.outer() ? " outer" : "")
+                  + formatField(
+                      "arguments", columns.subList(outputCount - 1, columns.size()), name -> name);
           case LogicalPlan.Window window ->
               "Window"
                   + formatField("partition", window.partitionColumns(), columns::get)

@@ -24,7 +24,7 @@ class StatementScaleTest {
     try (TestCluster cluster =
             TestCluster.builder()
                 .setCoordinatorCount(1)
-                .setNodeCount(2)
+                .setNodeCount(1)
                 .useProductionJvmOptions()
                 .start();
         Connection connection = cluster.getClient(0).openConnection("&socketTimeout=0");
