@@ -3,15 +3,11 @@ package io.yardmaster.query.spill;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
+import io.yardmaster.admission.WorkerQueue;
 import io.yardmaster.engine.vector.Batch;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -26,7 +22,6 @@ public final class ParallelEvaluation {
   private static final int WORKER_COUNT = 4;
 
   private static final int QUEUE_CAPACITY = 32;
-  private static final long POLL_INTERVAL_MILLIS = 50;
 
   /** Reads all of its input before it returns a row. Its output has no order. */
   public interface Algorithm extends BiFunction<Iterator<Batch>, Workspace, Iterator<Batch>> {}
@@ -98,8 +93,7 @@ public final class ParallelEvaluation {
 
   /** Each producer ends with an empty element. Every caller passes its own thread's workspace. */
   private final class PageQueue {
-    private final BlockingQueue<Optional<ReservedPage>> pages =
-        new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+    private final WorkerQueue<Optional<ReservedPage>> pages = new WorkerQueue<>(QUEUE_CAPACITY);
 
     void addRows(Batch rows, Workspace workspace) {
       PageFile.splitIntoPages(
@@ -109,13 +103,7 @@ public final class ParallelEvaluation {
     }
 
     void addPage(Optional<ReservedPage> page, Workspace workspace) {
-      try {
-        do {
-          checkRunning(workspace);
-        } while (!pages.offer(page, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
-      } catch (InterruptedException e) {
-        throw translateInterrupt(e);
-      }
+      pages.putElement(page, () -> checkRunning(workspace));
     }
 
     Iterator<Batch> iterateRows(int producerCount, Workspace workspace) {
@@ -125,7 +113,7 @@ public final class ParallelEvaluation {
         @Override
         protected @Nullable Batch computeNext() {
           for (; endCount < producerCount; endCount++) {
-            Optional<ReservedPage> page = takePage(workspace);
+            Optional<ReservedPage> page = pages.takeElement(() -> checkRunning(workspace));
             if (page.isPresent()) {
               return page.get().takeRows();
             }
@@ -133,26 +121,6 @@ public final class ParallelEvaluation {
           return endOfData();
         }
       };
-    }
-
-    private Optional<ReservedPage> takePage(Workspace workspace) {
-      try {
-        while (true) {
-          checkRunning(workspace);
-          Optional<ReservedPage> page = pages.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-          if (page != null) {
-            return page;
-          }
-        }
-      } catch (InterruptedException e) {
-        throw translateInterrupt(e);
-      }
-    }
-
-    private static YardmasterException translateInterrupt(InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
-      return new YardmasterException(
-          ErrorCode.CANCELLED, "Query execution was interrupted", interrupt);
     }
   }
 }
