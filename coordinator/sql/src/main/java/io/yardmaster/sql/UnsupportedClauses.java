@@ -3,6 +3,7 @@ package io.yardmaster.sql;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,10 +20,27 @@ final class UnsupportedClauses {
       (?x) (?<![^\\ ])
       ( (ADD|DROP|RENAME)\\ (ROLLUP|CONSTRAINT|BROKER) | MODIFY\\ (PARTITION|DISTRIBUTION|ENGINE|BACKEND|FRONTEND)
       | (DATA|REPLICA|TRANSACTION)\\ QUOTA | SET\\ PROPERTIES | ENABLE\\ FEATURE | CLUSTER\\ BY | PRIMARY\\ KEY
-      | ROLLUP(?=\\ \\() | INTO\\ OUTFILE | FOR\\ UPDATE | ON\\ DUPLICATE\\ KEY | TABLESAMPLE | CANCEL\\ ALTER
+      | ROLLUP(?=\\ \\() | INTO\\ OUTFILE | FOR\\ UPDATE | ON\\ DUPLICATE\\ KEY | TABLESAMPLE | SHOW\\ LAST\\ INSERT
+      | BEGIN\\ WITH\\ LABEL | EXPLAIN\\ [A-Z]+\\ PLAN | (TABLET|UNNEST)(?=\\ \\() | (ARRAY|MAP|STRUCT)(?=\\ <)
       | MATCH_(ANY|ALL|PHRASE|PHRASE_PREFIX|REGEXP) | PASSWORD_(EXPIRE|HISTORY|LOCK_TIME) | FAILED_LOGIN_ATTEMPTS
       ) (?![^\\ ])
       """);
+
+  /**
+   * The forms whose words are valid elsewhere, by name. Each pattern matches the start of a text of
+   * the statement's first token, the token before the failure, and the tokens from the failure on.
+   */
+  private static final ImmutableMap<String, Pattern> FORMS =
+      ImmutableMap.of(
+          "CANCEL ALTER", Pattern.compile("CANCEL TABLE "),
+          "DESCRIBE ... ALL", Pattern.compile("DESC(RIBE)? \\S+ ALL\\b"),
+          "EXPLAIN of a write", Pattern.compile("EXPLAIN (\\S+ )?(INSERT|UPDATE|DELETE) "),
+          "Reordering columns", Pattern.compile("ALTER \\S+ (ORDER BY|AFTER|FIRST)\\b"),
+          "LIMIT or ORDER BY in a write",
+              Pattern.compile("(UPDATE|DELETE) \\S+ (LIMIT [0-9?]|ORDER BY)"),
+          "SELECT * REPLACE", Pattern.compile("\\S+ \\* REPLACE "),
+          "A subscript", Pattern.compile("\\S+ \\S+ \\[ \\S+ ]"),
+          "A lambda expression", Pattern.compile("\\S+ -> [A-Z(]"));
 
   private UnsupportedClauses() {}
 
@@ -37,19 +55,27 @@ final class UnsupportedClauses {
         && word.matches("INSERT|UPDATE|DELETE")) {
       throw Syntax.createUnsupportedError("WITH before " + word);
     }
+    int end = Math.min(tokens.size(), index + MAX_DISTANCE + 1);
     Matcher clause =
-        CLAUSE.matcher(
-            tokens
-                .subList(
-                    Math.max(0, index - MAX_DISTANCE),
-                    Math.min(tokens.size(), index + MAX_DISTANCE + 1))
-                .stream()
-                .map(
-                    token ->
-                        token.getText().contains(" ") ? "?" : Ascii.toUpperCase(token.getText()))
-                .collect(joining(" ")));
+        CLAUSE.matcher(joinTokens(tokens.subList(Math.max(0, index - MAX_DISTANCE), end)));
     if (clause.find()) {
       throw Syntax.createUnsupportedError(clause.group());
     }
+    String context =
+        joinTokens(tokens.subList(0, 1))
+            + " "
+            + joinTokens(tokens.subList(Math.max(0, index - 1), end));
+    FORMS.forEach(
+        (name, pattern) -> {
+          if (pattern.matcher(context).lookingAt()) {
+            throw Syntax.createUnsupportedError(name);
+          }
+        });
+  }
+
+  private static String joinTokens(List<? extends Token> tokens) {
+    return tokens.stream()
+        .map(token -> token.getText().contains(" ") ? "?" : Ascii.toUpperCase(token.getText()))
+        .collect(joining(" "));
   }
 }

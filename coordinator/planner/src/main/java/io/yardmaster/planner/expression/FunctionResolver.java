@@ -99,6 +99,8 @@ public final class FunctionResolver {
         yield slots.createPlaceholder(
             SlotSource.SessionValue.valueOf(name.toUpperCase(Locale.ROOT)));
       }
+      case String _ when name.startsWith("jsonb_") ->
+          resolveCall(name.replace("jsonb_", "json_"), arguments);
       default -> {
         Expr call = temporalFunctions.tryResolveCall(name, arguments);
         yield call == null ? OverloadResolver.resolveCall(name, arguments) : call;
