@@ -71,6 +71,7 @@ public final class RangePruner {
     try (CacheReader reader = readers.get()) {
       startReads(reader, filter, reads);
       for (PartitionRead partition : reads) {
+        control.checkRunning();
         partition.awaitStates(control);
         PartitionScan remainder =
             partition.states == null

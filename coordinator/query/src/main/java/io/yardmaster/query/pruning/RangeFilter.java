@@ -6,8 +6,8 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.resultcache.view.ValueRange;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,36 +16,40 @@ public final class RangeFilter {
   private static final List<ColumnBounds> ONLY_NULL =
       List.of(new ColumnBounds(null, null, ColumnBounds.UpperEnd.INCLUSIVE));
 
+  /** The ranges of each column cost a scan of their own. */
+  private static final int MAX_FILTER_COUNT = 3;
+
   private final Column column;
   private final List<Expr> conjuncts;
   private final BoundsMatcher matcher;
 
-  private RangeFilter(Column column, int columnIndex, List<Expr> conjuncts) {
+  private RangeFilter(Column column, int columnIndex, List<Expr> scanConjuncts) {
     this.column = column;
-    this.conjuncts = conjuncts;
+    this.conjuncts =
+        scanConjuncts.stream()
+            .filter(conjunct -> ColumnUsage.usesColumn(conjunct, index -> index == columnIndex))
+            .toList();
     this.matcher =
         BoundsMatcher.compile(Expressions.createConjunction(conjuncts), List.of(columnIndex));
   }
 
   /**
-   * Returns a filter for each column that may correlate with the partition key: a date or time that
-   * {@code conjuncts} compare with a literal, or an integer that they limit to a range. Equalities
-   * on other types mostly select a category, which every partition has.
+   * Returns filters, times first, for the columns that may correlate with the partition key: a date
+   * or time that {@code conjuncts} compare with a literal, or an integer that they limit to a
+   * range. Equalities on other types mostly select a category, which every partition has.
    */
   public static List<RangeFilter> listFilters(
       Table table, List<Column> columns, List<Expr> conjuncts) {
     BitSet columnIndexes = new BitSet();
     conjuncts.forEach(conjunct -> addLimitedColumns(conjunct, columnIndexes));
     List<Integer> partitionColumnIds = table.definition().getPartitioning().getColumnIdsList();
-    List<RangeFilter> filters = new ArrayList<>();
-    for (int index : columnIndexes.stream().toArray()) {
-      if (!partitionColumnIds.contains(columns.get(index).getColumnId())) {
-        List<Expr> ownConjuncts = new ArrayList<>(conjuncts);
-        ownConjuncts.removeIf(conjunct -> !ColumnUsage.usesColumn(conjunct, used -> used == index));
-        filters.add(new RangeFilter(columns.get(index), index, ownConjuncts));
-      }
-    }
-    return filters;
+    return columnIndexes.stream()
+        .boxed()
+        .filter(index -> !partitionColumnIds.contains(columns.get(index).getColumnId()))
+        .sorted(Comparator.comparing(index -> Types.isInteger(columns.get(index).getType())))
+        .limit(MAX_FILTER_COUNT)
+        .map(index -> new RangeFilter(columns.get(index), index, conjuncts))
+        .toList();
   }
 
   public Column getColumn() {
