@@ -84,6 +84,9 @@ public enum Feature {
   /** The calls that copy entries of the result cache from peers. */
   RESULT_CACHE_COPIES(2),
 
+  /** The call for the sample of recent queries that a starting coordinator replays. */
+  QUERY_SAMPLES(2),
+
   /** A coordinator's own alert in its heartbeats. */
   COORDINATOR_ALERTS(2),
 

@@ -65,7 +65,7 @@ final class QuerySample {
   /** Returns the samples of the peers that answer in time. The future never fails. */
   CompletableFuture<Queue<SampledQuery>> fetchPeerQueries() {
     Queue<SampledQuery> fetched = new ConcurrentLinkedQueue<>();
-    if (!cluster.metadata().getImage().supports(Feature.RESULT_CACHE_COPIES)) {
+    if (!cluster.metadata().getImage().supports(Feature.QUERY_SAMPLES)) {
       return completedFuture(fetched);
     }
     return CompletableFuture.allOf(

@@ -231,6 +231,21 @@ class ResultCacheTest {
   }
 
   @Test
+  void buildsAgainAtOnceAfterTheNodesWereUnreachable() {
+    makePartitionsLarge();
+    runAndCountScannedTablets(dashboard);
+    fixture.nodes.setBehaviorOfAll(Behavior.UNREACHABLE);
+    assertThatThrownBy(() -> fixture.runQuery(dashboard))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.REPLICA_UNAVAILABLE);
+    fixture.nodes.setBehaviorOfAll(Behavior.HEALTHY);
+    runAndCountScannedTablets(dashboard);
+
+    warehouse.loadRandomRows(events, 50, random);
+
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
   void scansIfTheQueueRejectsItsBuilds() {
     makePartitionsLarge();
     restartExecutor(AdmissionSettings.MAX_QUEUE_LENGTH, "1");

@@ -2,9 +2,12 @@ package io.yardmaster.resultcache.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.HashCode;
 import io.micrometer.core.instrument.Counter;
 import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +32,10 @@ final class BuildScheduler {
   private static final int MAX_PARTITIONS_PER_SCAN = 32;
   private static final long MAX_PLAN_BYTES = 256 << 10;
 
+  /** A query's own scan is as likely to fail with these, so a backoff would only add scans. */
+  private static final ImmutableSet<ErrorCode> TRANSIENT_ERRORS =
+      ImmutableSet.of(ErrorCode.UNAVAILABLE, ErrorCode.REPLICA_UNAVAILABLE);
+
   private final EntryServices services;
   private final EntryStore store;
   private final BuildPolicy policy;
@@ -35,7 +43,9 @@ final class BuildScheduler {
   private final BuildQueue queue;
   private final Executor buildExecutor;
   private final Function<MetadataImage, ViewScanner> scannerFactory;
+  private final Supplier<MetadataImage> newestImage;
   private volatile boolean areCopiesDisabled;
+  private volatile boolean assumesRecurrence;
 
   BuildScheduler(
       CacheEnvironment environment,
@@ -47,6 +57,7 @@ final class BuildScheduler {
     this.store = store;
     this.policy = policy;
     this.copier = copier;
+    this.newestImage = environment.newestImage();
     this.queue =
         new BuildQueue(
             environment.admission().getQueue(ResourceGroup.CACHE_BUILDS), services.executor());
@@ -65,6 +76,16 @@ final class BuildScheduler {
     areCopiesDisabled = true;
   }
 
+  /** Makes {@link #exchangeHistory} report every view as recurring, for {@code duration}. */
+  void assumeRecurrenceFor(Duration duration) {
+    assumesRecurrence = true;
+    services.clock().schedule(duration, () -> assumesRecurrence = false);
+  }
+
+  MetadataImage getNewestImage() {
+    return newestImage.get();
+  }
+
   boolean hasBacklog() {
     return queue.hasBacklog();
   }
@@ -72,6 +93,9 @@ final class BuildScheduler {
   /** Completes once the policy knows whether a peer has had a query with these views. */
   CompletableFuture<?> exchangeHistory(
       List<HashCode> fingerprints, long tableId, MetadataImage image) {
+    if (assumesRecurrence) {
+      policy.recordSeenViews(fingerprints, tableId);
+    }
     if (policy.hasSeenViews(fingerprints, tableId)) {
       return CompletableFuture.allOf();
     }
@@ -251,7 +275,8 @@ final class BuildScheduler {
         policy.recordStateBytes(claim, oversized.byteCount);
         statistics.recordOversizedState(services.clock().nanoTime());
       }
-    } else if (!(failure instanceof CancellationException)) {
+    } else if (!(failure instanceof CancellationException)
+        && !TRANSIENT_ERRORS.contains(YardmasterException.from(failure).getCode())) {
       statistics.recordFailure(services.clock().nanoTime());
     }
     claim.abandon();

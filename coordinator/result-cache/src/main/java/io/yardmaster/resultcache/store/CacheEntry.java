@@ -144,7 +144,7 @@ final class CacheEntry {
     return buildPriority;
   }
 
-  /** Makes the entry's current build more urgent, because a query waits for it. */
+  /** Makes the entry's current build more urgent, because a query has missed it. */
   synchronized void raiseBuildPriority(double amount) {
     buildPriority += amount;
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ public final class CacheReader implements AutoCloseable {
    * A query that misses fewer rows is faster without the build, which groups more columns and may
    * be queued. Larger scans would overload the nodes if every miss ran one.
    */
-  private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 500_000;
+  private static final long MIN_ROW_COUNT_TO_AWAIT_BUILD = 100_000;
 
   private final EntryServices services;
   private final EntryStore store;
@@ -39,8 +40,13 @@ public final class CacheReader implements AutoCloseable {
   private final Map<EntryDefinition, List<CacheEntry.Claim>> unstartedClaims =
       new LinkedHashMap<>();
   private final List<CacheEntry.Claim> ownedClaims = new ArrayList<>();
-  private final List<CacheEntry> awaitedEntries = new ArrayList<>();
-  private long awaitedCost;
+  private final List<CacheEntry> missedEntries = new ArrayList<>();
+  private long missedCost;
+
+  /** Has the versions at which maintained entries are built. */
+  private MetadataImage buildImage;
+
+  private boolean hasAwaitedBuilds;
 
   CacheReader(
       EntryServices services,
@@ -54,6 +60,7 @@ public final class CacheReader implements AutoCloseable {
     this.policy = policy;
     this.scheduler = scheduler;
     this.image = image;
+    this.buildImage = image;
     this.queryScanner = queryScanner;
   }
 
@@ -94,26 +101,34 @@ public final class CacheReader implements AutoCloseable {
    * Records a miss, and claims the entries of the candidate that is worth building, if any. {@link
    * #startBuilds} must follow.
    *
-   * @param awaitsBuild if false, it returns null, and claims nothing while builds are queued
+   * @param awaitsBuild if false, it returns null
    * @return the states of that candidate, which may be those of another query's build
    */
   public @Nullable CacheRead handleMiss(
       List<List<EntryDefinition>> candidates, PartitionTablets tablets, boolean awaitsBuild) {
     OptionalInt index = policy.selectCandidate(candidates, tablets, newFingerprints);
-    if (index.isEmpty() || (!awaitsBuild && scheduler.hasBacklog())) {
+    if (index.isEmpty()) {
       return null;
     }
     List<EntryDefinition> candidate = candidates.get(index.getAsInt());
+    if (hasAwaitedBuilds && missedEntries.isEmpty() && unstartedClaims.isEmpty()) {
+      // The query may have waited for so long that the nodes no longer have its versions.
+      buildImage = scheduler.getNewestImage();
+    }
     boolean hasClaim = false;
     for (EntryDefinition definition : candidate) {
       hasClaim |= tryClaim(definition, tablets);
     }
-    List<CacheEntry> entries = awaitsBuild ? findEntries(candidate, tablets) : null;
+    List<CacheEntry> entries = findEntries(candidate, tablets);
     if (entries == null) {
       return null;
     }
-    awaitedEntries.addAll(entries);
-    awaitedCost += entries.size() * tablets.estimateScanCost();
+    missedEntries.addAll(entries);
+    missedCost += entries.size() * tablets.estimateScanCost();
+    if (!awaitsBuild) {
+      return null;
+    }
+    hasAwaitedBuilds = true;
     if (!hasClaim) {
       services.metrics().sharedBuilds.increment();
     }
@@ -123,14 +138,15 @@ public final class CacheReader implements AutoCloseable {
   /** Starts the builds of the entries that were claimed since the last call. */
   public void startBuilds() {
     // The builds that answer the most queries for each scanned row go first.
-    awaitedEntries.forEach(entry -> entry.raiseBuildPriority(1.0 / awaitedCost));
-    awaitedEntries.clear();
-    awaitedCost = 0;
+    double priority = 1.0 / Math.max(missedCost, MIN_ROW_COUNT_TO_AWAIT_BUILD);
+    missedEntries.forEach(entry -> entry.raiseBuildPriority(priority));
+    missedEntries.clear();
+    missedCost = 0;
 
     unstartedClaims.forEach(
         (definition, claims) -> {
           if (definition instanceof MaintainedDefinition) {
-            scheduler.startMaintainedBuilds(claims, image);
+            scheduler.startMaintainedBuilds(claims, buildImage);
           } else {
             scheduler.startSingleVersionBuilds(claims, queryScanner);
           }
@@ -168,7 +184,12 @@ public final class CacheReader implements AutoCloseable {
       return false; // A wider stage fills the cache over several runs.
     }
     CacheEntry entry = store.findEntry(new EntryKey(definition, tablets));
-    CacheEntry.Claim claim = entry == null ? null : entry.tryClaim(definition, tablets);
+    Partition partition =
+        isOwned ? tablets.partition() : buildImage.partitions().get(tablets.partition().id());
+    CacheEntry.Claim claim =
+        entry == null || partition == null
+            ? null
+            : entry.tryClaim(definition, new PartitionTablets(partition, tablets.buckets()));
     if (claim == null) {
       return false;
     }

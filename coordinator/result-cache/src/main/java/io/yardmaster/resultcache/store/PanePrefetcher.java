@@ -15,6 +15,9 @@ final class PanePrefetcher {
   /** A pane that was read only a few times may belong to a window that does not slide. */
   private static final long MIN_REQUEST_COUNT = 3;
 
+  /** A smaller partition is built within a few tens of milliseconds. */
+  private static final long MIN_ROW_COUNT = 500_000;
+
   private final EntryStore store;
   private final BuildScheduler scheduler;
   private final EventLoop clock;
@@ -39,7 +42,7 @@ final class PanePrefetcher {
       }
       PartitionTablets tablets = entry.findTablets(image);
       if (tablets != null
-          && CacheReader.shouldAwaitBuilds(List.of(tablets))
+          && tablets.estimateRowCount() >= MIN_ROW_COUNT
           && visitedEntries.add(entry)
           && tryBuildNextPane(entry, tablets, image)) {
         return;

@@ -29,6 +29,12 @@ public final class ResultCache {
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * After a restart every panel is a new plan. Scanning each once before its build would double the
+   * work of the recovery, so for this long a large miss builds at once.
+   */
+  private static final Duration RECOVERY_DURATION = Duration.ofMinutes(1);
+
   private final CacheEnvironment environment;
   private final EntryServices services;
   private final EntryStore store;
@@ -71,6 +77,7 @@ public final class ResultCache {
         new ResultCache(environment, new PeerEntryCopier(cluster, deltas, executor));
     new EntryServer(cache.store, cache.policy, deltas, cluster.metadata(), executor)
         .registerMethods(cluster.peerServer());
+    cache.scheduler.assumeRecurrenceFor(RECOVERY_DURATION);
     return cache.startTimers();
   }
 

@@ -44,10 +44,12 @@ final class ViewScan {
   /** Its query could have streamed these rows, and scans again if they are too many. */
   private static final long MAX_SINGLE_VERSION_BYTES = 4 << 20;
 
+  /** One thread merges about as many rows as this many nodes can stream. */
+  private static final long MAX_STREAMING_STEP_COUNT = 4;
+
   private final EntryDefinition definition;
   private final List<PartitionTablets> partitions;
   private final ViewScanner scanner;
-  private final long maxRunningStepCount;
 
   private final CacheMetrics metrics;
   private final Executor executor;
@@ -61,6 +63,7 @@ final class ViewScan {
   private long reservedBytes;
   private final Set<ViewScanner.Scan> runningSteps = new LinkedHashSet<>();
   private BuildPlan plan;
+  private long maxRunningStepCount;
   private boolean isStreaming;
   private boolean hasFinishedStep;
   private long scannedRowCount;
@@ -175,6 +178,7 @@ final class ViewScan {
     }
     plan = view.createStreamingPlan();
     isStreaming = true;
+    maxRunningStepCount = Math.min(maxRunningStepCount, MAX_STREAMING_STEP_COUNT);
     return true;
   }
 

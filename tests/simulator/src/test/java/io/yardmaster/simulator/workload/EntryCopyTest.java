@@ -24,6 +24,7 @@ import io.yardmaster.resultcache.view.ViewState;
 import io.yardmaster.resultcache.view.WorkingMemory;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,9 +57,19 @@ class EntryCopyTest extends ScriptedFixture {
 
   @Test
   void copiesAtTheFirstMissWhatAPeerHasBuilt() {
+    scheduler.runFor(Duration.ofMinutes(1));
     var _ = missTwice(cluster.getCoordinators().getFirst().getServices());
     scheduler.runFor(STEP);
 
+    assertAnswersFirstMissWithOneScanInAll();
+  }
+
+  @Test
+  void buildsAtTheFirstMissJustAfterTheStart() {
+    assertAnswersFirstMissWithOneScanInAll();
+  }
+
+  private void assertAnswersFirstMissWithOneScanInAll() {
     try (CacheReader reader = openReader(cluster.getCoordinators().getLast().getServices())) {
       var _ = reader.exchangeHistory(candidates.getFirst(), tablets);
       scheduler.runFor(STEP);
