@@ -72,6 +72,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Salted hashes with a login protocol that has no salt](password-storage.md)
 - [A plan cache for changing literals](plan-cache.md)
 - [Cache entries: which exist, who builds them and who waits](cache-entries.md)
+- [Cache misses: their causes, and recovery from an empty cache](cache-misses.md)
 - [Replica choice, retries and hedging](replica-choice.md)
 - [Queries that can stop a storage node](fragment-limits.md)
 - [The first result cache](result-cache.md) (replaced)

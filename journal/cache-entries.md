@@ -8,6 +8,8 @@ hottest table's entry takes seconds of node CPU, the benchmark's plans do not al
 
 ## Design
 
+This is the first design. [Cache misses](cache-misses.md) changed how builds wait and run, and continues the measurements.
+
 An entry maps recent versions to futures. A build is the future of its version, and a later version is that future plus the
 deltas. So queries at any version share one build, and no query owns it.
 

@@ -43,7 +43,8 @@ cluster without tables skips all but the barrier, so a new cluster does not wait
 | **Keep the ports closed** | Clients already handle a refused connection. The cost: `/api/ready` cannot explain a missing master, so the ports open after 10 s without one. |
 
 What remains of the first load is mostly the linking of about 130 lambdas. Only running the code removes that, which needs
-sample loads against a stub cluster or the JDK's ahead-of-time cache from a training run. Neither was built.
+sample loads against a stub cluster or the JDK's ahead-of-time cache from a training run. Neither was built. Queries are now
+warmed up by [replaying those of the peers](cache-misses.md#a-coordinator-returns).
 
 ## Dropping a voter that runs
 

@@ -23,6 +23,22 @@ before work spreads out. Without the cap, a cluster of three nodes would run a w
 
 The table also shows that no choice repairs a placement that scatters a table. That gain belongs to placement.
 
+## One preferred replica
+
+Ties were first broken at random, on the guess that only calls and CPU matter. On large data that made every replica of a tablet part of the
+working set: 13 GB instead of 4.3. The 32-core VM had 9 GB left for its page cache after five minutes, and less later. Look-ups, image reads and small scans then read
+50 to 260 MB/s in steady state (94e6ffb). After a restart of all coordinators the disk stayed at its limit of 900 MB/s, commit p99 was 17 s, and queries never recovered.
+
+| Option | Verdict |
+|---|---|
+| Build all entries of a partition together, while it is in the page cache | Helps only builds, and conflicts with their order by demand. Not built |
+| Always the replica with the lowest node id | A group of eight buckets would use one of its three nodes. Not built |
+| **Rotate the preference every 100,000 rows of consecutive buckets** | Large scans still use all three nodes, and a look-up reads the same replica as a scan |
+
+The preference yields to a node's health and to a scan's balance. Below 5,000 rows it only breaks ties, and below 500 the choice stays random, since
+a hot dimension table needs all its nodes. With it (778d9be), a run of panels on the same data read at most 4 MB/s, with 11 GB available.
+The cost is that the look-ups of one hot key in a large tablet go to one node until hedging moves them; that was not measured.
+
 ## Counting a tablet once
 
 The unit of a retry is the tablet, since the other replicas of a node's tablets are on different nodes. A fragment and its

@@ -126,7 +126,7 @@ of an IN list all merge by the same addition.
 | **Fixed panes, each an ordinary view** | No new kind of state. An hour of a 15-minute window takes 6 scans instead of one a refresh |
 
 The cost is one scan for each plan and partition every 15 minutes, which panels wait for, and all tables cross a boundary
-together. Building the next pane in advance would hide that, and is not done. A range of the first sort key of top rows,
+together. The next pane is now [built in advance](cache-misses.md). A range of the first sort key of top rows,
 as in a log panel, needs no panes: it is applied to the kept rows.
 
 ### Distinct counts

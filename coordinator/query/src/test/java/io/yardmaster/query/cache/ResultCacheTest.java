@@ -246,6 +246,23 @@ class ResultCacheTest {
   }
 
   @Test
+  void repeatsAFailedBuildAtTheNewestVersion() {
+    makePartitionsLarge();
+    runAndCountScannedTablets(dashboard);
+    MetadataImage oldImage = warehouse.getImage();
+    long oldVersion = oldImage.partitions().firstEntry().getValue().visibleVersion();
+    warehouse.loadRandomRows(events, 200, random);
+    fixture.nodes.setCrashCondition(
+        request ->
+            request.getExecuteFragment().getPlan().getScanReplicas(0).getVersions(0) == oldVersion);
+
+    runAndCountScannedTablets(dashboard, oldImage);
+
+    assertThat(fixture.getCount(METRIC_PREFIX + "builds", "result", "failed")).isPositive();
+    assertThat(runAndCountScannedTablets(dashboard)).isZero();
+  }
+
+  @Test
   void scansIfTheQueueRejectsItsBuilds() {
     makePartitionsLarge();
     restartExecutor(AdmissionSettings.MAX_QUEUE_LENGTH, "1");

@@ -11,9 +11,11 @@ import io.yardmaster.resultcache.view.BuildPlan;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,6 @@ final class ViewScan {
   private final EntryDefinition definition;
   private final List<PartitionTablets> partitions;
   private final ViewScanner scanner;
-
   private final CacheMetrics metrics;
   private final Executor executor;
   private final long maxBuilderBytes;
@@ -81,7 +82,6 @@ final class ViewScan {
     this.partitions = partitions;
     this.scanner = scanner;
     this.maxRunningStepCount = maxRunningStepCount;
-
     this.executor = MoreExecutors.newSequentialExecutor(workers);
     this.memory = new Reservation(services.mergeMemory());
     this.metrics = services.metrics();
@@ -129,24 +129,27 @@ final class ViewScan {
   }
 
   private void fetchRows(ViewScanner.Scan step) {
-    var _ =
-        step.fetchRows()
-            .whenComplete(
-                (rows, failure) ->
-                    runTask(
-                        () -> {
-                          if (!runningSteps.contains(step)) {
-                            return;
-                          }
-                          if (failure != null) {
-                            handleFailure(failure);
-                          } else if (rows.isPresent()) {
-                            fetchRows(step); // The node produces its next page during the merge.
-                            rows.get().forEachRemaining(this::addRows);
-                          } else {
-                            finishStep(step);
-                          }
-                        }));
+    CompletableFuture<Optional<Iterator<ViewScanner.PartitionRows>>> fetch = step.fetchRows();
+    var _ = fetch.whenComplete((_, _) -> runTask(() -> handleFetch(step, fetch)));
+  }
+
+  private void handleFetch(
+      ViewScanner.Scan step,
+      CompletableFuture<Optional<Iterator<ViewScanner.PartitionRows>>> fetch) {
+    if (!runningSteps.contains(step)) {
+      return; // The scan has started again.
+    }
+    if (fetch.isCompletedExceptionally()) {
+      handleFailure(fetch.exceptionNow());
+      return;
+    }
+    Iterator<ViewScanner.PartitionRows> rows = fetch.resultNow().orElse(null);
+    if (rows == null) {
+      finishStep(step);
+    } else {
+      fetchRows(step); // The node produces its next page during the merge.
+      rows.forEachRemaining(this::addRows);
+    }
   }
 
   private void finishStep(ViewScanner.Scan step) {
