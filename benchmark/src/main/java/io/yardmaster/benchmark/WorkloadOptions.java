@@ -14,6 +14,7 @@ import io.yardmaster.cli.cluster.ClusterException;
 import io.yardmaster.testing.fault.FaultInjector;
 import io.yardmaster.testing.fault.FaultKind;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +70,13 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "Scales large data to this many rows in today's partitions.")
   Optional<Long> todayRowCount = Optional.empty();
+
+  @Option(
+      names = "--midnight-after",
+      paramLabel = "SECONDS",
+      description =
+          "Moves the traffic on large data to the next day's partitions this long after the preload.")
+  Optional<Integer> secondsUntilMidnight = Optional.empty();
 
   @Option(
       names = "--key-model",
@@ -246,6 +254,12 @@ final class WorkloadOptions {
               rowCount > 0 && rowCount <= MAX_TODAY_ROW_COUNT,
               "Invalid --today-rows=%d, expected 1 to %d".formatted(rowCount, MAX_TODAY_ROW_COUNT));
         });
+    secondsUntilMidnight.ifPresent(
+        seconds ->
+            require(
+                hasLargeData() && seconds > 0 && seconds < Duration.ofDays(1).toSeconds(),
+                "Invalid --midnight-after=%d, expected under a day and --data=large"
+                    .formatted(seconds)));
     require(
         scenarios.lastIndexOf(Scenario.QUERY_COSTS) <= 0,
         "The scenario query-costs must be the first, since it needs empty caches");
@@ -282,7 +296,8 @@ final class WorkloadOptions {
         profile == Profile.END_OF_DAY
             ? LargeData.createForEndOfDay(warehouse.getTables().getFirst().keyModel())
             : LargeData.createForRate(profile.loadsPerMinute);
-    return warehouse.withLargeData(todayRowCount.map(data::scaleTo).orElse(data));
+    data = todayRowCount.map(data::scaleTo).orElse(data);
+    return warehouse.withLargeData(secondsUntilMidnight.map(data::withMidnightAfter).orElse(data));
   }
 
   Optional<DrawnShape> findDrawnShape() {

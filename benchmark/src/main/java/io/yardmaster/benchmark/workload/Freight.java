@@ -3,7 +3,6 @@ package io.yardmaster.benchmark.workload;
 import io.yardmaster.testing.history.Row;
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
@@ -54,16 +53,9 @@ final class Freight {
     return TIMES.get(second);
   }
 
-  /** Returns the DATETIME that is {@code second} seconds after today's midnight. */
-  static String formatTimestamp(int second) {
-    return formatDate(-Math.floorDiv(second, SECONDS_PER_DAY))
-        + " "
-        + formatTime(Math.floorMod(second, SECONDS_PER_DAY));
-  }
-
-  /** The inverse of {@link #formatTimestamp}. */
-  static int getSecond(LocalDateTime timestamp) {
-    return Math.toIntExact(ChronoUnit.SECONDS.between(TODAY.atStartOfDay(), timestamp));
+  /** Returns the DATETIME that is {@code second} seconds after the start of the day {@code age}. */
+  static String formatTimestamp(int age, int second) {
+    return formatDate(age - second / SECONDS_PER_DAY) + " " + formatTime(second % SECONDS_PER_DAY);
   }
 
   static String formatDate(int age) {
@@ -79,8 +71,8 @@ final class Freight {
     return (((long) age << SHIPMENT_BITS | shipment) * ID_FACTOR) & (ID_COUNT - 1);
   }
 
-  /** Inverts {@link #getShipmentId} for today's partition. */
+  /** Inverts {@link #getShipmentId}. */
   static int getShipment(long shipmentId) {
-    return (int) (shipmentId * INVERSE_ID_FACTOR);
+    return (int) (shipmentId * INVERSE_ID_FACTOR) & ((1 << SHIPMENT_BITS) - 1);
   }
 }

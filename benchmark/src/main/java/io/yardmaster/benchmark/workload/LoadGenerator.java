@@ -80,13 +80,15 @@ public final class LoadGenerator {
       int rowCount,
       LoadShape.PartitionCounts partitionCounts,
       boolean sql) {
-    List<Integer> ages =
+    List<Integer> dayCounts =
         table.keyModel() == KeyModel.UNIQUE
             ? drawUpdatedAges(random, table, partitionCounts.upsert())
             : Stream.iterate(drawEventAge(random), age -> age + 1)
                 .limit(partitionCounts.other())
                 .map(age -> age % table.partitionCount())
                 .toList();
+    EventTime now = getEventTime();
+    List<Integer> ages = dayCounts.stream().map(count -> now.getAgeBefore(count, table)).toList();
     BodyFormat format = random.nextBoolean() ? BodyFormat.CSV : BodyFormat.JSON;
     return createLoad(
         random, table, ages, rowCount, table.keyModel().updateShare, sql ? BodyFormat.SQL : format);
@@ -94,7 +96,12 @@ public final class LoadGenerator {
 
   public Load generateLoadOfToday(RandomGenerator random, Table table, int rowCount) {
     return createLoad(
-        random, table, List.of(0), rowCount, table.keyModel().updateShare, BodyFormat.CSV);
+        random,
+        table,
+        List.of(getEventTime().age()),
+        rowCount,
+        table.keyModel().updateShare,
+        BodyFormat.CSV);
   }
 
   /** Returns a CSV load of new rows for every partition of {@code table}. */
@@ -119,12 +126,11 @@ public final class LoadGenerator {
     return getPartition(table, age).getShipmentCount();
   }
 
-  /** Returns the current event time, which stops at midnight. Only large data has one. */
-  OptionalInt findCurrentSecond() {
-    return warehouse.findLargeData().stream()
-        .mapToInt(data -> data.startTime().toSecondOfDay() + elapsedSeconds.getAsInt())
-        .map(second -> Math.min(second, Freight.SECONDS_PER_DAY - 1))
-        .findFirst();
+  EventTime getEventTime() {
+    return warehouse
+        .findLargeData()
+        .map(data -> data.getEventTime(elapsedSeconds.getAsInt()))
+        .orElse(EventTime.SMALL_DATA);
   }
 
   /**
@@ -137,11 +143,13 @@ public final class LoadGenerator {
     double[] shares = warehouse.computeGrowthShares();
     for (int rank = 0; rank < shares.length; rank++) {
       Table table = warehouse.getTables().get(rank);
-      for (int age = 0; age < Math.min(RECENT_DAY_COUNT, table.partitionCount()); age++) {
+      int endAge = Math.min(data.startAge() + RECENT_DAY_COUNT, table.partitionCount());
+      for (int age = data.startAge(); age < endAge; age++) {
         double rowCount =
-            shares[rank] * (age == 0 ? data.todayRowCount() : data.recentDayRowCount());
+            shares[rank]
+                * (age == data.startAge() ? data.todayRowCount() : data.recentDayRowCount());
         List<Function<RandomGenerator, Load>> loads =
-            planPartition(table, age, (int) rowCount, data.startTime().toSecondOfDay());
+            planPartition(table, age, (int) rowCount, data);
         for (int index = 0; index < loads.size(); index++) {
           loadsByProgress.put(index - loads.size(), loads.get(index));
         }
@@ -150,15 +158,16 @@ public final class LoadGenerator {
     return loadsByProgress.values();
   }
 
-  /** The event times of today's shipments ascend evenly to {@code endSecond}. */
+  /** The event times of today's shipments ascend evenly to the start time. */
   private List<Function<RandomGenerator, Load>> planPartition(
-      Table table, int age, int rowCount, long endSecond) {
+      Table table, int age, int rowCount, LargeData data) {
+    long endSecond = data.startTime().toSecondOfDay();
     PartitionContents partition = getPartition(table, age);
     int firstShipment = partition.reserveShipments(rowCount);
     int endShipment = firstShipment + rowCount;
     IntFunction<OptionalInt> seconds =
         shipment ->
-            age == 0
+            age == data.startAge()
                 ? OptionalInt.of((int) (endSecond * shipment / endShipment))
                 : OptionalInt.empty();
     return IntStream.iterate(
@@ -188,10 +197,10 @@ public final class LoadGenerator {
       BodyFormat format) {
     RowChanges changes = new RowChanges();
     StringBuilder body = new StringBuilder();
-    OptionalInt currentSecond = findCurrentSecond();
+    EventTime now = getEventTime();
     for (int index = 0; index < rowCount; index++) {
       int age = ages.get(index % ages.size());
-      OptionalInt second = age == 0 ? currentSecond : OptionalInt.empty();
+      OptionalInt second = age == now.age() ? now.second() : OptionalInt.empty();
       Row row = getPartition(table, age).generateRow(random, updateShare, second, changes);
       format.appendRow(body, row, table.extraColumns());
     }

@@ -100,7 +100,7 @@ public final class QueryGenerator {
   public List<Query> listPanelsOfToday(Table table) {
     return getPanelShapes().stream()
         .distinct()
-        .map(shape -> createPanel(table, shape, 0, 0))
+        .map(shape -> createPanel(table, shape, 0, loads.getEventTime().age()))
         .toList();
   }
 
@@ -130,15 +130,17 @@ public final class QueryGenerator {
 
   private Query createPanel(Table table, QueryShape shape, int filterValue, int maxAge) {
     List<Integer> filterValues = List.of(filterValue);
+    EventTime now = loads.getEventTime();
+    int age = now.age();
     return switch (shape) {
       case RECENT_STATUSES_OF_HUB, RECENT_HUBS -> {
-        int endSecond = loads.findCurrentSecond().orElseThrow() + 1;
-        yield new Query(
-            table.name(), shape, filterValues, 0, 0, endSecond - WINDOW_SECONDS, endSecond);
+        int endSecond = now.second().orElseThrow() + 1;
+        int startSecond = Math.max(0, endSecond - WINDOW_SECONDS);
+        yield new Query(table.name(), shape, filterValues, age, age, startSecond, endSecond);
       }
       case OLDEST_OF_STATUS_BY_HUB, LATEST_ROWS_OF_HUB ->
-          new Query(table.name(), shape, filterValues, 0, 0);
-      default -> new Query(table.name(), shape, filterValues, 0, maxAge);
+          new Query(table.name(), shape, filterValues, age, age);
+      default -> new Query(table.name(), shape, filterValues, age, maxAge);
     };
   }
 
@@ -175,6 +177,7 @@ public final class QueryGenerator {
   }
 
   private int drawRecentAge(Table table) {
-    return random.nextInt(Math.min(RECENT_DAY_COUNT, table.partitionCount()));
+    int dayCount = random.nextInt(Math.min(RECENT_DAY_COUNT, table.partitionCount()));
+    return loads.getEventTime().getAgeBefore(dayCount, table);
   }
 }

@@ -129,7 +129,7 @@ public final class QuerySql {
     if (shape.getFilter() != Dimension.CONSTANT) {
       List<String> values =
           query.filterValues().stream()
-              .map(value -> valueFormat.apply(toSqlValue(shape.getFilter(), value)))
+              .map(value -> valueFormat.apply(toSqlValue(query, shape.getFilter(), value)))
               .toList();
       conditions.add(
           getColumn(shape.getFilter())
@@ -140,9 +140,13 @@ public final class QuerySql {
     if (shape.getRange() != Dimension.CONSTANT) {
       String column = getColumn(shape.getRange());
       conditions.add(
-          column + " >= " + valueFormat.apply(toSqlValue(shape.getRange(), query.rangeStart())));
+          column
+              + " >= "
+              + valueFormat.apply(toSqlValue(query, shape.getRange(), query.rangeStart())));
       conditions.add(
-          column + " < " + valueFormat.apply(toSqlValue(shape.getRange(), query.rangeEnd())));
+          column
+              + " < "
+              + valueFormat.apply(toSqlValue(query, shape.getRange(), query.rangeEnd())));
     }
     return conditions.toString();
   }
@@ -198,17 +202,17 @@ public final class QuerySql {
 
   /** For a string, Connector/J would parse the time and print it again with a format string. */
   private static int readSecond(ResultSet result, int column) throws SQLException {
-    return Freight.getSecond(result.getObject(column, LocalDateTime.class));
+    return result.getObject(column, LocalDateTime.class).toLocalTime().toSecondOfDay();
   }
 
   private static String formatLiteral(Object value) {
     return value instanceof String ? "'" + value + "'" : value.toString();
   }
 
-  private static Object toSqlValue(Dimension dimension, int value) {
+  private static Object toSqlValue(Query query, Dimension dimension, int value) {
     return switch (dimension) {
       case STATUS -> Freight.STATUSES.get(value);
-      case SECOND -> Freight.formatTimestamp(value);
+      case SECOND -> Freight.formatTimestamp(query.minAge(), value);
       default -> value;
     };
   }

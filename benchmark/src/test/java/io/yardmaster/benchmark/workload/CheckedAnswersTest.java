@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(KeyModel.class)
 class CheckedAnswersTest {
+  private static final int SECONDS_UNTIL_MIDNIGHT = 3600;
+
   private final RandomGenerator random = new SplittableRandom(1);
   private final History history = new History();
   private final Table table;
@@ -49,7 +51,9 @@ class CheckedAnswersTest {
   CheckedAnswersTest(KeyModel keyModel) {
     table = new Table("facts", keyModel, 8, 4);
     Warehouse warehouse =
-        new Warehouse(List.of(table)).withLargeData(new LargeData(300, 20, LocalTime.of(0, 30)));
+        new Warehouse(List.of(table))
+            .withLargeData(
+                new LargeData(1500, 20, LocalTime.NOON).withMidnightAfter(SECONDS_UNTIL_MIDNIGHT));
     loads = new LoadGenerator(warehouse, () -> (int) (clock / 10));
     queries = new QueryGenerator(warehouse, loads, random, QueryMix.DASHBOARDS, 100);
   }
@@ -92,7 +96,17 @@ class CheckedAnswersTest {
   }
 
   @Test
-  void verifiesEveryAnswerOfFaithfulDatabase() throws SQLException {
+  void verifiesEveryAnswerOfFaithfulDatabaseBeforeAndAfterMidnight() throws SQLException {
+    int queryCount = runEveryShape();
+    assertThat(loads.getEventTime().age()).isOne();
+    clock += 10 * SECONDS_UNTIL_MIDNIGHT;
+    queryCount += runEveryShape();
+
+    assertThat(loads.getEventTime().age()).isZero();
+    assertThat(history.checkRecords()).isEqualTo(new CheckResult(queryCount, 0, List.of()));
+  }
+
+  private int runEveryShape() throws SQLException {
     Set<QueryShape> shapes = EnumSet.noneOf(QueryShape.class);
     int queryCount = 0;
     while (queryCount < 40 || shapes.size() < QueryShape.values().length) {
@@ -103,8 +117,7 @@ class CheckedAnswersTest {
         queryCount++;
       }
     }
-
-    assertThat(history.checkRecords()).isEqualTo(new CheckResult(queryCount, 0, List.of()));
+    return queryCount;
   }
 
   @Test

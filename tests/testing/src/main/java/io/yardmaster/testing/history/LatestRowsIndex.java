@@ -16,8 +16,8 @@ final class LatestRowsIndex implements RankingIndex {
 
   @Override
   public void applyChange(Row row, int sign) {
-    if (row.age() == 0) {
-      getNegatedScores(row.hub()).applyChange(-computeScore(row), sign);
+    if (row.age() < TODAY_AGE_LIMIT) {
+      getNegatedScores(row.age(), row.hub()).applyChange(-computeScore(row), sign);
     }
   }
 
@@ -30,7 +30,7 @@ final class LatestRowsIndex implements RankingIndex {
             .map(LatestRowsIndex::computeScore)
             .collect(Collectors.toSet());
     Stream<Long> indexedScores =
-        getNegatedScores(record.query().filterValues().getFirst())
+        getNegatedScores(record.query().minAge(), record.query().filterValues().getFirst())
             .listSmallest(QueryShape.TOP_GROUP_COUNT + removedScores.size())
             .longStream()
             .mapToObj(score -> -score);
@@ -55,7 +55,7 @@ final class LatestRowsIndex implements RankingIndex {
     return Row.computeRecency(row.second(), row.auditCode());
   }
 
-  private LongMultiset getNegatedScores(int hub) {
-    return cells.computeIfAbsent(hub, _ -> new LongMultiset());
+  private LongMultiset getNegatedScores(int age, int hub) {
+    return cells.computeIfAbsent(hub * TODAY_AGE_LIMIT + age, _ -> new LongMultiset());
   }
 }

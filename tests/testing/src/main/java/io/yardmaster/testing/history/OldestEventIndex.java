@@ -12,8 +12,8 @@ final class OldestEventIndex implements RankingIndex {
 
   @Override
   public void applyChange(Row row, int sign) {
-    if (row.age() == 0) {
-      getSeconds(row.status(), row.hub()).applyChange(row.second(), sign);
+    if (row.age() < TODAY_AGE_LIMIT) {
+      getSeconds(row.age(), row.status(), row.hub()).applyChange(row.second(), sign);
     }
   }
 
@@ -24,7 +24,7 @@ final class OldestEventIndex implements RankingIndex {
     List<RankedGroup> ranking = new ArrayList<>();
     seenChanges.forEach(this::applyChange);
     for (int hub = 0; hub < Row.HUB_LIMIT; hub++) {
-      for (long second : getSeconds(status, hub).listSmallest(1)) {
+      for (long second : getSeconds(record.query().minAge(), status, hub).listSmallest(1)) {
         ranking.add(new RankedGroup(hub, second));
       }
     }
@@ -33,7 +33,8 @@ final class OldestEventIndex implements RankingIndex {
     return ranking;
   }
 
-  private LongMultiset getSeconds(int status, int hub) {
-    return cells.computeIfAbsent(status * Row.HUB_LIMIT + hub, _ -> new LongMultiset());
+  private LongMultiset getSeconds(int age, int status, int hub) {
+    return cells.computeIfAbsent(
+        (status * Row.HUB_LIMIT + hub) * TODAY_AGE_LIMIT + age, _ -> new LongMultiset());
   }
 }

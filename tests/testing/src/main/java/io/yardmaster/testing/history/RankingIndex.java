@@ -5,6 +5,9 @@ import java.util.Optional;
 
 /** Evaluates {@link Answer#ranking}, the part of an answer that is not linear in the rows. */
 interface RankingIndex extends RowIndex {
+  /** Today's partition has an age below this, before and after a change of day. */
+  int TODAY_AGE_LIMIT = 2;
+
   /** Returns an empty index, unless the digest covers the whole answer of {@code shape}. */
   static Optional<RankingIndex> create(QueryShape shape) {
     return switch (shape) {
