@@ -3,6 +3,7 @@ package io.yardmaster.planner.expression;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
+import com.google.common.base.CharMatcher;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.protocol.DataType;
@@ -18,6 +19,11 @@ final class NumericText {
 
   private static final BigDecimal MAX_BIGINT = BigDecimal.valueOf(Long.MAX_VALUE);
 
+  /** Every integer of up to this many digits is a BIGINT. */
+  private static final int MAX_SAFE_DIGIT_COUNT = 18;
+
+  private static final CharMatcher POINT_OR_EXPONENT = CharMatcher.anyOf(".eE");
+
   private NumericText() {}
 
   /**
@@ -25,7 +31,8 @@ final class NumericText {
    * and text that is no number get BIGINT, so that nearly all strings share a cached plan.
    */
   static DataType inferType(String text) {
-    if (!NUMBER.matcher(text).matches()) {
+    if ((text.length() <= MAX_SAFE_DIGIT_COUNT && POINT_OR_EXPONENT.matchesNoneOf(text))
+        || !NUMBER.matcher(text).matches()) {
       return Types.BIGINT;
     }
     BigDecimal number = new BigDecimal(text.strip()).stripTrailingZeros();

@@ -5,10 +5,12 @@ import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.core.Filter;
-import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.logical.LogicalAggregate;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
 import org.apache.calcite.tools.RelBuilder;
@@ -47,15 +49,24 @@ public final class ColumnPruner extends RelFieldTrimmer {
         createMapping(usedColumns.set(elementIndex), elementIndex + 1));
   }
 
-  @Override
+  // Calcite throws and catches an exception for each class and interface that has no overload.
   public TrimResult trimFields(
-      Filter filter, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+      LogicalProject project, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return super.trimFields(project, usedColumns, extraFields);
+  }
+
+  public TrimResult trimFields(
+      LogicalSort sort, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    return super.trimFields(sort, usedColumns, extraFields);
+  }
+
+  public TrimResult trimFields(
+      LogicalFilter filter, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
     return dropUnusedColumns(super.trimFields(filter, usedColumns, extraFields), usedColumns);
   }
 
-  @Override
   public TrimResult trimFields(
-      Join join, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+      LogicalJoin join, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
     return dropUnusedColumns(super.trimFields(join, usedColumns, extraFields), usedColumns);
   }
 
@@ -65,9 +76,8 @@ public final class ColumnPruner extends RelFieldTrimmer {
     return super.trimFields(union, keepAtLeastOne(usedColumns), extraFields);
   }
 
-  @Override
   public TrimResult trimFields(
-      Aggregate aggregate, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+      LogicalAggregate aggregate, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
     return super.trimFields(aggregate, keepAtLeastOne(usedColumns), extraFields);
   }
 
