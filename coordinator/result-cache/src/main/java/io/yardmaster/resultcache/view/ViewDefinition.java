@@ -31,9 +31,9 @@ public final class ViewDefinition {
       Caffeine.newBuilder()
           .weakValues()
           .executor(Runnable::run)
-          .build(key -> new ViewDefinition(key.query(), key.truncation()));
+          .build(key -> new ViewDefinition(key.query(), key.truncation(), key.isCumulative()));
 
-  private record Key(ViewQuery query, @Nullable Truncation truncation) {}
+  private record Key(ViewQuery query, @Nullable Truncation truncation, boolean isCumulative) {}
 
   private final ViewQuery query;
   private final @Nullable Truncation truncation;
@@ -45,10 +45,6 @@ public final class ViewDefinition {
   private final RowLayout layout;
   private final List<PlanNode> queryPlan;
   private final HashCode fingerprint;
-
-  ViewDefinition(ViewQuery query, @Nullable Truncation truncation) {
-    this(query, truncation, /* isCumulative= */ false);
-  }
 
   private ViewDefinition(ViewQuery query, @Nullable Truncation truncation, boolean isCumulative) {
     this.isCumulative = isCumulative;
@@ -89,11 +85,11 @@ public final class ViewDefinition {
 
   /** Returns a view that ignores removed rows, as that of a {@link ValueRange} does. */
   static ViewDefinition createCumulative(ViewQuery query) {
-    return new ViewDefinition(query, null, /* isCumulative= */ true);
+    return INSTANCES.get(new Key(query, null, /* isCumulative= */ true));
   }
 
   static ViewDefinition of(ViewQuery query, @Nullable Truncation truncation) {
-    return INSTANCES.get(new Key(query, truncation));
+    return INSTANCES.get(new Key(query, truncation, /* isCumulative= */ false));
   }
 
   /** Identifies the view among those of one partition. */
@@ -136,7 +132,7 @@ public final class ViewDefinition {
             TimeWindow.shiftToNextPane(query.conjuncts(), ViewPlanner.PANE_DURATION))
         .map(
             conjuncts ->
-                new ViewDefinition(
+                of(
                     new ViewQuery(
                         query.source(),
                         conjuncts,
