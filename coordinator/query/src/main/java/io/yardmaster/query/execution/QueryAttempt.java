@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.engine.operator.MemoryReservation;
 import io.yardmaster.engine.operator.Operator;
-import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.PlanNodeOperator;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -33,7 +32,6 @@ final class QueryAttempt implements AutoCloseable {
 
   private final Queue<Batch> bufferedBatches = new ArrayDeque<>(2);
   private @Nullable Operator root;
-  private boolean isComplete;
 
   QueryAttempt(
       ExecutionServices services,
@@ -69,20 +67,6 @@ final class QueryAttempt implements AutoCloseable {
       }
     }
     resources.finishResult();
-    isComplete = true;
-  }
-
-  void setResult(List<Batch> batches) {
-    root = new ValuesOperator(List.of(), batches.iterator());
-    resources.finishResult();
-  }
-
-  boolean isComplete() {
-    return isComplete;
-  }
-
-  Queue<Batch> getBufferedBatches() {
-    return bufferedBatches;
   }
 
   @Nullable Batch readBatch() {

@@ -134,16 +134,7 @@ final class RunningQuery implements QueryResult {
               retryPolicy);
       attempt = current;
       try {
-        boolean sharesAnswers = SharedAnswers.IS_ENABLED && options.resultCacheEnabled();
-        List<Batch> shared = sharesAnswers ? SharedAnswers.findResult(plan, physicalPlan) : null;
-        if (shared != null) {
-          current.setResult(shared);
-          return current;
-        }
         current.fillBuffer();
-        if (sharesAnswers && current.isComplete()) {
-          SharedAnswers.storeResult(plan, physicalPlan, current.getBufferedBatches());
-        }
         return current;
       } catch (RuntimeException e) {
         current.close();
