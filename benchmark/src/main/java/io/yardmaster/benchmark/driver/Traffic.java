@@ -15,9 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
@@ -53,6 +57,7 @@ public final class Traffic {
   private final RequestLog backgroundRequests = neighbors.getPart("background");
   private final Histogram lagMicros = new ConcurrentHistogram(2);
   private final List<CompletableFuture<Void>> generators = new ArrayList<>();
+  private final Queue<CompletableFuture<Void>> lateSubmissions = new ConcurrentLinkedQueue<>();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final long startNanos = DriverClock.readNanos();
   private final AtomicLong sentLoadCount = new AtomicLong();
@@ -179,6 +184,7 @@ public final class Traffic {
     endNanos = Math.min(endNanos, DriverClock.readNanos());
     stopSignal.countDown();
     generators.forEach(CompletableFuture::join);
+    lateSubmissions.forEach(CompletableFuture::join);
   }
 
   /** Stops generating. Requests that are unfinished after {@code drainTimeout} count as failed. */
@@ -235,21 +241,37 @@ public final class Traffic {
   private LongConsumer prepareLoads(RandomGenerator random) {
     Table table = driver.getWarehouse().drawTable(random);
     LoadShape loadShape = shape.loadShape();
-    List<Load> arrival =
-        Stream.generate(
-                () ->
-                    driver
-                        .getLoadGenerator()
-                        .generateLoad(
-                            random,
-                            table,
-                            loadShape.drawRowCount(random, shape.loadsPerMinute()),
-                            loadShape.partitions(),
-                            shape.loadTransport() == LoadTransport.INSERT))
+    List<LongConsumer> arrival =
+        Stream.generate(() -> prepareLoad(random, table))
             .limit(loadShape.arrivals().drawLoadCount(random))
             .toList();
-    return scheduledNanos ->
-        arrival.forEach(load -> sendLoad(load, scheduledNanos, drawDuplicateDelay(random)));
+    return scheduledNanos -> arrival.forEach(load -> load.accept(scheduledNanos));
+  }
+
+  /** A large load is generated on another thread, since it would make the next arrivals late. */
+  private LongConsumer prepareLoad(RandomGenerator random, Table table) {
+    int rowCount = shape.loadShape().drawRowCount(random, shape.loadsPerMinute());
+    RandomGenerator rowRandom = new SplittableRandom(random.nextLong());
+    Optional<Duration> duplicateDelay = drawDuplicateDelay(random);
+    CompletableFuture<Load> generation =
+        CompletableFuture.supplyAsync(
+            () ->
+                driver
+                    .getLoadGenerator()
+                    .generateLoad(
+                        rowRandom,
+                        table,
+                        rowCount,
+                        shape.loadShape().partitions(),
+                        shape.loadTransport() == LoadTransport.INSERT),
+            rowCount < LoadShape.LARGE_ROW_COUNT ? Runnable::run : ForkJoinPool.commonPool());
+    return scheduledNanos -> {
+      CompletableFuture<Void> submission =
+          generation.thenAccept(load -> sendLoad(load, scheduledNanos, duplicateDelay));
+      if (submission.state() != Future.State.SUCCESS) {
+        lateSubmissions.add(submission);
+      }
+    };
   }
 
   /** Half of the duplicates race with their original, and the others mostly follow its reply. */
