@@ -13,6 +13,12 @@ public enum IoThread {
   MASTER,
   /** Also the event loop of loads. */
   INGEST,
+  /**
+   * One of a few threads for writes and orders to storage nodes. A transaction can make hundreds of
+   * these calls, whose system calls would hold up its event loop.
+   */
+  NODE_ORDERS,
+
   /** Only heartbeats to storage nodes. */
   HEARTBEAT
 }

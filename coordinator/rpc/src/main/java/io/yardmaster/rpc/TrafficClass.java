@@ -6,8 +6,8 @@ package io.yardmaster.rpc;
  */
 public enum TrafficClass {
   HEARTBEAT(IoThread.HEARTBEAT),
-  ORDER(IoThread.MASTER),
-  WRITE(IoThread.INGEST),
+  ORDER(IoThread.NODE_ORDERS),
+  WRITE(IoThread.NODE_ORDERS),
   QUERY(IoThread.SHARED);
 
   private final IoThread thread;

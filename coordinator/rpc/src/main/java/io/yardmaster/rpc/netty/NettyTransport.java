@@ -50,6 +50,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int RESOLVER_THREAD_COUNT = 8;
+  private static final int MAX_ORDER_THREAD_COUNT = 4;
 
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<IoThread, EventLoopGroup> eventLoops = new EnumMap<>(IoThread.class);
@@ -274,6 +275,10 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
       case RAFT -> Sockets.createEventLoops("rpc-raft", 1);
       case MASTER -> Sockets.createEventLoops("master", 1);
       case INGEST -> Sockets.createEventLoops("ingest", 1);
+      case NODE_ORDERS ->
+          Sockets.createEventLoops(
+              "rpc-orders",
+              Math.min(MAX_ORDER_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
       case HEARTBEAT -> Sockets.createEventLoops("rpc-heartbeat", 1);
     };
   }
