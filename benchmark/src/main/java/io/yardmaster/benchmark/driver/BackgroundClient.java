@@ -17,6 +17,9 @@ record BackgroundClient(
   private static final int BACKFILL_ROWS_PER_PARTITION = 20;
   private static final int LARGE_DDL_BUCKET_COUNT = 1024;
 
+  /** A statement creates at most a million replicas. */
+  private static final int MAX_LARGE_DDL_PARTITION_COUNT = 325;
+
   /** Returns after {@code stopSignal}. Throws if a statement or a bulk load fails. */
   void runJob(BackgroundJob job) {
     switch (job) {
@@ -70,7 +73,9 @@ record BackgroundClient(
 
   private void createAndDropLargeTable() {
     int partitionCount =
-        Math.ceilDiv(2 * driver.getWarehouse().getTabletCount(), LARGE_DDL_BUCKET_COUNT);
+        Math.min(
+            MAX_LARGE_DDL_PARTITION_COUNT,
+            Math.ceilDiv(2 * driver.getWarehouse().getTabletCount(), LARGE_DDL_BUCKET_COUNT));
     Table table =
         new Table("large_ddl", KeyModel.DUPLICATE, partitionCount, LARGE_DDL_BUCKET_COUNT);
     CoordinatorClient coordinator = driver.getCoordinators().getFirst();
