@@ -5,6 +5,7 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
+import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.AbortTransactionsRequest;
@@ -37,6 +38,14 @@ public final class NodeCommands {
 
   private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration COMPACTION_LIMIT_DELAY = Duration.ofMillis(500);
+
+  /** About ten times as long as loading a row takes. */
+  private static final long STAGGER_NANOS_PER_ROW = 20_000;
+
+  private static final Duration MAX_STAGGER = Duration.ofSeconds(30);
+
+  /** The fractional parts of its multiples are spread evenly, also for neighboring node ids. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   private final Term term;
   private final Long2ObjectMap<ReplicaCommandQueue> queuesByNode = new Long2ObjectOpenHashMap<>();
@@ -144,7 +153,29 @@ public final class NodeCommands {
       unsentLimitsByNode.put(nodeId, limits);
       term.schedule(COMPACTION_LIMIT_DELAY, () -> sendCompactionLimits(nodeId));
     }
-    limits.put(partition.getStoragePartitionId(bucket), partition.getVisibleTabletVersion(bucket));
+    limits.mergeLong(
+        partition.getStoragePartitionId(bucket),
+        partition.getVisibleTabletVersion(bucket),
+        Math::max);
+  }
+
+  /**
+   * Like {@link #raiseCompactionLimit}, but after a large load each node has a delay of its own.
+   * Its replicas have equal rowsets, and would otherwise all start their largest merges together.
+   */
+  public void raiseCompactionLimitAfterLoad(long nodeId, WrittenTablet tablet, long loadRowCount) {
+    Duration delay = computeStaggerDelay(nodeId, loadRowCount);
+    if (delay.compareTo(COMPACTION_LIMIT_DELAY) < 0) {
+      raiseCompactionLimit(nodeId, tablet.partition(), tablet.bucket());
+    } else {
+      term.schedule(delay, () -> raiseCompactionLimit(nodeId, tablet.partition(), tablet.bucket()));
+    }
+  }
+
+  static Duration computeStaggerDelay(long nodeId, long loadRowCount) {
+    double periodNanos =
+        Math.min((double) loadRowCount * STAGGER_NANOS_PER_ROW, (double) MAX_STAGGER.toNanos());
+    return Duration.ofNanos((long) (periodNanos * (nodeId * GOLDEN_RATIO % 1)));
   }
 
   private void sendCompactionLimits(long nodeId) {

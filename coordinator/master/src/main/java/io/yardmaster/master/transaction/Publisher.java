@@ -208,11 +208,13 @@ public final class Publisher {
     publication.phase = Phase.VISIBLE;
     waiters.notifyVisible(transaction.getTxnId());
     publishTimer.record(term.nanoTime() - publication.startNanos, TimeUnit.NANOSECONDS);
+    long rowCount =
+        transaction.getPartitionsList().stream().mapToLong(PartitionWrite::getRowCount).sum();
     for (WrittenTablet written : WrittenTablet.listTablets(term.getImage(), transaction)) {
       List<Replica> replicas = written.tablet().replicas();
       compaction.countPublishedRowsets(replicas.size());
       for (Replica replica : replicas) {
-        nodeCommands.raiseCompactionLimit(replica.nodeId(), written.partition(), written.bucket());
+        nodeCommands.raiseCompactionLimitAfterLoad(replica.nodeId(), written, rowCount);
       }
     }
   }
