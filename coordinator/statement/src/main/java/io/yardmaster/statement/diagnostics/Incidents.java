@@ -67,6 +67,12 @@ public final class Incidents {
                 .build());
   }
 
+  /** Returns about the most memory that a list of all incidents of one kind takes. */
+  public long estimateListBytes() {
+    // Each coordinator has two files, and a peer's are received and then decoded.
+    return 2 * MAX_FILE_BYTES * (1 + 2L * cluster.listLivePeerAddresses().size());
+  }
+
   /** Leaves out the coordinators that do not answer in time. The future never fails. */
   public CompletableFuture<ListIncidentsReply> listIncidents(ListIncidentsRequest request) {
     List<CompletableFuture<ListIncidentsReply>> replies =

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.listing;
 
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
 import io.yardmaster.sql.Syntax;
@@ -36,6 +37,10 @@ public record IncidentListings(StatementContext context, Incidents incidents) {
     String profileId = syntax.path == null ? "" : Syntax.decodeString(syntax.path).replace("/", "");
     if (!profileId.isEmpty()) {
       request.setId(profileId);
+    } else {
+      context
+          .getTreeMemory()
+          .reserveBytes(ResourceGroup.RETAINED_PARSE_TREES, incidents.estimateListBytes());
     }
     List<Incident> rows =
         context.awaitResult(incidents.listIncidents(request.build())).getIncidentsList();
