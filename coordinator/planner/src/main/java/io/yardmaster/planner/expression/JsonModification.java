@@ -16,8 +16,10 @@ import io.yardmaster.engine.expression.ScalarFunction;
 import io.yardmaster.engine.expression.Signature;
 import io.yardmaster.engine.function.ArgumentRow;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.vector.VectorBuilder;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The functions that change a JSON document, with MySQL's rules. Their arguments are the document,
@@ -42,6 +44,11 @@ enum JsonModification {
   }
 
   private String modifyDocument(ArgumentRow arguments) {
+    // The trees of all values exist together, and are far larger than their text.
+    VectorBuilder.checkStringLength(
+        IntStream.range(1, arguments.size())
+            .mapToLong(index -> arguments.getString(index).length())
+            .sum());
     JsonNode document = parseDocument(arguments.getString(0));
     for (int index = 1; index < arguments.size(); index += this == JSON_REMOVE ? 1 : 2) {
       List<JsonPathStep> path = JsonPathStep.parsePath(arguments.getString(index));

@@ -55,6 +55,10 @@ class OverloadTest {
     client = cluster.getClient(0);
     client.executeSql("CREATE DATABASE d");
     createTable("d.events", "id INT");
+    createTable("d.documents", "id INT, document JSON");
+    // The document's tree takes about 25 MB.
+    client.executeSql(
+        "INSERT INTO d.documents VALUES (1, concat('[', repeat('{},', 300000), '1]'))");
   }
 
   @AfterAll
@@ -92,6 +96,24 @@ class OverloadTest {
 
     assertThat(runConcurrently(24, "SELECT count(*) FROM d.listed")).containsOnly(List.of("0"));
     client.executeSql("DROP VIEW d.listed");
+  }
+
+  @Test
+  void explodesLargeJsonArraysWithoutKeepingTheirTrees() {
+    String sql =
+        "SELECT count(*) FROM d.documents LATERAL VIEW explode_json_array_json(document) elements AS element";
+
+    assertThat(runConcurrently(16, sql)).containsOnly(List.of("300001"));
+  }
+
+  @Test
+  void refusesToParseManyLargeValuesIntoOneJsonDocument() {
+    String assignments =
+        IntStream.range(0, 15).mapToObj("'$.a%d', document"::formatted).collect(joining(","));
+    String sql = "SELECT length(json_set('{}', %s)) FROM d.documents".formatted(assignments);
+
+    assertThatThrownBy(() -> client.executeSql(sql))
+        .hasMessageContaining("exceeds the limit of 1048576");
   }
 
   @Test
