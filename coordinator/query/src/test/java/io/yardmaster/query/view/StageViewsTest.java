@@ -167,6 +167,19 @@ ON customer = top GROUP BY 1, 2
         .hasMessageContaining("out of range");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ASC", "DESC", "ASC NULLS LAST", "DESC NULLS FIRST"})
+  void ordersBothZerosByTheNextSortKey(String direction) {
+    List<@Nullable Object[]> rows = shipments.generateRows(40);
+    for (int index = 0; index < rows.size(); index++) {
+      rows.get(index)[RandomShipments.CELSIUS] = index % 2 == 0 ? 0.0 : -0.0;
+    }
+    rows.getLast()[RandomShipments.CELSIUS] = null;
+    shipments.applyChange(List.of(), rows);
+
+    checkQuery("SELECT id FROM shipments ORDER BY celsius %s, id LIMIT 5".formatted(direction));
+  }
+
   @Test
   void keepsTheSignOfZero() {
     List<@Nullable Object[]> rows = shipments.generateRows(2);

@@ -40,11 +40,34 @@ final class DictionaryEncoder {
     return dictionary.size();
   }
 
-  /** Returns {@code rows} in the direction of {@code key}, by a stable counting sort. */
-  int[] sortRows(int[] rows, PlanNode.Sort.Key key) {
+  /** Returns {@code rows} in the direction of {@code key}. Rows that tie keep their order. */
+  int[] sortByRank(int[] rows, PlanNode.Sort.Key key) {
+    return sortByCounting(rows, key, ranks);
+  }
+
+  /**
+   * Like {@link #sortByRank}, but values that are equal and differ in bits, as -0 and 0 do, tie.
+   */
+  int[] sortByValue(int[] rows, PlanNode.Sort.Key key) {
+    if (!Types.isFloatingPoint(dictionary.getType())) {
+      return sortByRank(rows, key);
+    }
+    Batch values = Batch.of(getCardinality(), dictionary);
+    int[] lowestEqualRanks = new int[getCardinality()];
+    for (int rank = 1; rank < lowestEqualRanks.length; rank++) {
+      lowestEqualRanks[rank] =
+          ASCENDING.compareRows(values, rank - 1, values, rank) == 0
+              ? lowestEqualRanks[rank - 1]
+              : rank;
+    }
+    return sortByCounting(
+        rows, key, Arrays.stream(ranks).map(rank -> lowestEqualRanks[rank]).toArray());
+  }
+
+  private int[] sortByCounting(int[] rows, PlanNode.Sort.Key key, int[] ranksByRow) {
     int cardinality = getCardinality();
     int[] offsets = new int[cardinality];
-    for (int rank : ranks) {
+    for (int rank : ranksByRow) {
       offsets[rank]++;
     }
     // Rotating the ranks by one makes NULL the highest.
@@ -58,7 +81,7 @@ final class DictionaryEncoder {
     }
     int[] sortedRows = new int[rows.length];
     for (int row : rows) {
-      sortedRows[offsets[ranks[row]]++] = row;
+      sortedRows[offsets[ranksByRow[row]]++] = row;
     }
     return sortedRows;
   }

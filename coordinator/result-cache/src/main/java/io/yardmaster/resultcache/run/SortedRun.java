@@ -64,21 +64,26 @@ public final class SortedRun {
   /**
    * Sorts and compresses {@code rows}.
    *
-   * @param trailingKeys the columns after the leading keys. Only one that is ascending with NULL
-   *     first can be searched.
+   * @param searchableKeyCount includes the leading keys
+   * @param orderKeys the remaining keys, which order rows as ORDER BY does and cannot be searched
    */
   public static SortedRun create(
-      Batch rows, int leadingKeyCount, List<PlanNode.Sort.Key> trailingKeys) {
+      Batch rows, int leadingKeyCount, int searchableKeyCount, List<PlanNode.Sort.Key> orderKeys) {
     List<DictionaryEncoder> encoders = new ArrayList<>();
-    for (int column = 0; column < leadingKeyCount + trailingKeys.size(); column++) {
+    for (int column = 0; column < searchableKeyCount + orderKeys.size(); column++) {
       encoders.add(new DictionaryEncoder(rows.getColumn(column)));
     }
     List<PlanNode.Sort.Key> sortKeys = new ArrayList<>(listAscendingKeys(0, leadingKeyCount));
     sortKeys.sort(Comparator.comparingInt(key -> encoders.get(key.getColumn()).getCardinality()));
-    sortKeys.addAll(trailingKeys);
+    sortKeys.addAll(listAscendingKeys(leadingKeyCount, searchableKeyCount));
+    sortKeys.addAll(orderKeys);
     int[] sortedRows = Batch.createRowRange(0, rows.getRowCount());
     for (PlanNode.Sort.Key key : sortKeys.reversed()) {
-      sortedRows = encoders.get(key.getColumn()).sortRows(sortedRows, key);
+      DictionaryEncoder encoder = encoders.get(key.getColumn());
+      sortedRows =
+          key.getColumn() < searchableKeyCount
+              ? encoder.sortByRank(sortedRows, key)
+              : encoder.sortByValue(sortedRows, key);
     }
     List<KeyColumn> keys = new ArrayList<>();
     for (DictionaryEncoder encoder : encoders) {

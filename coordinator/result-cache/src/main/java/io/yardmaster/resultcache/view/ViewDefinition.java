@@ -200,11 +200,11 @@ public final class ViewDefinition {
       return Optional.empty();
     }
     int leadingKeyCount = query.leadingKeyCount();
-    List<PlanNode.Sort.Key> trailingKeys =
-        truncation == null
-            ? SortedRun.listAscendingKeys(leadingKeyCount, layout.getKeyCount())
-            : truncation.listSortKeys(leadingKeyCount);
-    return Optional.of(SortedRun.create(normalized, leadingKeyCount, trailingKeys));
+    List<PlanNode.Sort.Key> orderKeys =
+        truncation == null ? List.of() : truncation.listSortKeys(leadingKeyCount);
+    return Optional.of(
+        SortedRun.create(
+            normalized, leadingKeyCount, layout.getKeyCount() - orderKeys.size(), orderKeys));
   }
 
   /** Estimates the objects of a plan as a multiple of its encoding, except for constant rows. */

@@ -34,6 +34,7 @@ record Panel(String template) {
                   |SELECT hub, {measure} FROM {input} GROUP BY hub WITH ROLLUP\
                   |SELECT DISTINCT {group} FROM {input}
                   top := SELECT {column}, {column}, id FROM {input} ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
+                  |SELECT ratio, {column}, id FROM {input} AND abs(ratio) < 1 ORDER BY 1 {direction}, 2 {direction}, 3 LIMIT {limit}\
                   |SELECT seen, {column} FROM #table t WHERE seen {operator} '?seen' AND {filter} ORDER BY 1 {direction}, 2 LIMIT {limit}
                   joined := SELECT region, {measures} FROM #table t {join} #regions r ON hub = hub_id WHERE {filter} GROUP BY 1\
                   |SELECT {measures} FROM {input} AND hub {in} (SELECT hub_id FROM #regions WHERE region > 0)
