@@ -87,7 +87,7 @@ has tablet counters, the rate limiter and the incremental cache, which probably 
 | 4,000 | 38, 178 | 22, 87 | 0.58, 0.49 |
 | 20,000 | 133, 530 | 79, 287 | 0.59, 0.54 |
 
-**G16 is missed.** Next would be to run the barrier beside the write, which needs a second parse after DDL, and to shorten Raft's path.
+**G16 is missed.** [The timeline of a load](load-timeline.md) has the later attempts, which reversed two of these decisions.
 
 On 6 nodes and an 8-core VM with a load average of 13 to 50, after 9 s of warm-up, the new build was *slower*: p50 137, 56 and 37
 against 80, 26 and 21, and stalls after killing the master of 1,095, 646 and 196 against 201, 252 and 179. We did not find the cause.
