@@ -54,6 +54,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [One set of rules for loaded values](load-values.md)
 - [Group commit that keeps labels](group-commit.md)
 - [Where a load's time goes](load-latency.md)
+- [The timeline of a load](load-timeline.md)
 - [Loads that depend on stored rows](stored-row-lookups.md)
 - [Repeating the Kafka connector's loads](kafka-connector.md)
 - [The version budget](version-budget.md) (replaced)
