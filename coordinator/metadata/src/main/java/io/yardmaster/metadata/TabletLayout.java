@@ -50,6 +50,37 @@ public final class TabletLayout {
     }
   }
 
+  /**
+   * Creates the voting replicas of a new partition, with consecutive ids. It allocates no object
+   * for each, since every load waits while a million of them are replayed.
+   *
+   * @param nodeIds {@code replicationFactor} nodes for each bucket
+   */
+  public TabletLayout(
+      long journalIndex,
+      int replicationFactor,
+      long firstTabletId,
+      long firstReplicaId,
+      long[] nodeIds) {
+    this.journalIndex = journalIndex;
+    this.replicationFactor = replicationFactor;
+    this.nodeIds = nodeIds.clone();
+    tabletIds = createSequence(firstTabletId, Math.ceilDiv(nodeIds.length, replicationFactor));
+    replicaIds = createSequence(firstReplicaId, nodeIds.length);
+    firstSlots = new int[tabletIds.length + 1];
+    Arrays.setAll(firstSlots, bucket -> Math.min(bucket * replicationFactor, nodeIds.length));
+    states = new ReplicaState[nodeIds.length];
+    Arrays.fill(states, ReplicaState.VOTING);
+  }
+
+  private static long[] createSequence(long firstId, int count) {
+    long[] ids = new long[count];
+    for (int index = 0; index < count; index++) {
+      ids[index] = firstId + index;
+    }
+    return ids;
+  }
+
   /** Returns the journal index at which this layout came into effect. */
   public long getJournalIndex() {
     return journalIndex;

@@ -2,7 +2,6 @@ package io.yardmaster.metadata.replay;
 
 import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
-import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
@@ -10,9 +9,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionKeys;
 import io.yardmaster.metadata.PartitionStatistics;
-import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.Command;
@@ -20,9 +17,7 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionSizes;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
-import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.ReplicasCreated;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -64,36 +59,28 @@ record PartitionReplay(MetadataDelta delta) {
   }
 
   void createPartition(long tableId, PartitionDefinition definition, Placement placement) {
-    List<List<Long>> nodeIdsByBucket =
-        Lists.partition(placement.getNodeIdsList(), placement.getReplicationFactor());
+    long[] nodeIds = readNodeIds(placement);
+    int bucketCount = Math.ceilDiv(nodeIds.length, placement.getReplicationFactor());
     long partitionId = delta.allocateIds(1);
-    long tabletId = delta.allocateIds(nodeIdsByBucket.size());
-    long replicaId = delta.allocateIds(placement.getNodeIdsCount());
-    List<Tablet> tablets = new ArrayList<>();
-    for (List<Long> nodeIds : nodeIdsByBucket) {
-      List<Replica> replicas = new ArrayList<>();
-      for (long nodeId : nodeIds) {
-        require(
-            delta.nodes.containsKey(nodeId),
-            ErrorCode.CONFLICT,
-            "The backend with nodeId=%d was dropped concurrently",
-            nodeId);
-        replicas.add(new Replica(replicaId++, nodeId, ReplicaState.VOTING));
-      }
-      tablets.add(new Tablet(tabletId++, replicas));
-    }
+    long firstTabletId = delta.allocateIds(bucketCount);
+    long firstReplicaId = delta.allocateIds(nodeIds.length);
     Partition partition =
         new Partition(
             partitionId,
             tableId,
-            definition.toBuilder().setBucketCount(tablets.size()).build(),
-            new TabletLayout(delta.journalIndex, placement.getReplicationFactor(), tablets),
+            definition.toBuilder().setBucketCount(bucketCount).build(),
+            new TabletLayout(
+                delta.journalIndex,
+                placement.getReplicationFactor(),
+                firstTabletId,
+                firstReplicaId,
+                nodeIds),
             /* created= */ false,
             Partition.INITIAL_VERSION,
             Partition.INITIAL_VERSION,
             PartitionStatistics.EMPTY);
     if (placement.getTabletCounters() && delta.toImage().allowsTabletCounters()) {
-      VersionCounters counters = VersionCounters.createInitial(tablets.size());
+      VersionCounters counters = VersionCounters.createInitial(bucketCount);
       partition = partition.withCounters(counters, counters);
     }
     linkPartition(partition, definition.getName());
@@ -135,6 +122,23 @@ record PartitionReplay(MetadataDelta delta) {
                 table
                     .partitions()
                     .minus(new PartitionIndex.Entry(partition.id(), partition.definition()))));
+  }
+
+  private long[] readNodeIds(Placement placement) {
+    long[] nodeIds = new long[placement.getNodeIdsCount()];
+    int replicationFactor = placement.getReplicationFactor();
+    for (int slot = 0; slot < nodeIds.length; slot++) {
+      nodeIds[slot] = placement.getNodeIds(slot);
+      // Most buckets have the nodes of the previous one.
+      if (slot < replicationFactor || nodeIds[slot] != nodeIds[slot - replicationFactor]) {
+        require(
+            delta.nodes.containsKey(nodeIds[slot]),
+            ErrorCode.CONFLICT,
+            "The backend with nodeId=%d was dropped concurrently",
+            nodeIds[slot]);
+      }
+    }
+    return nodeIds;
   }
 
   /** Checks that the definition fits the table, and derives the lower bound of VALUES LESS THAN. */
