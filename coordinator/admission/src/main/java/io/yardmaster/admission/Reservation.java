@@ -53,6 +53,14 @@ public final class Reservation {
     return true;
   }
 
+  /** Like {@link #growTo(long)}, but ignores all limits. Only for a budget without a parent. */
+  public void forceGrowTo(long totalBytes) {
+    if (totalBytes > heldBytes) {
+      budget.forceReserve(totalBytes - heldBytes);
+      addHeldBytes(totalBytes - heldBytes);
+    }
+  }
+
   /** Lowers the reservation to at most {@code totalBytes}. */
   public void shrinkTo(long totalBytes) {
     if (totalBytes < heldBytes) {

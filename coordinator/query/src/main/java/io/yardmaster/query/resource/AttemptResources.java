@@ -16,6 +16,7 @@ import io.yardmaster.query.operator.LocalOperatorFactory;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.pruning.PartitionScan;
 import io.yardmaster.query.spill.WorkspaceContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,13 @@ import java.util.function.Consumer;
  * permit for it, and releases the memory at the end. Confined to the query's thread.
  */
 public final class AttemptResources {
+  private static final Duration EXPORT_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * With the time of its pacing, an export must start within the nodes' retention of its versions.
+   */
+  private static final int MAX_EXPORT_POLL_COUNT = 180;
+
   private final QueryServices services;
   private final RequestControl control;
   private final QueryPermit permit;
@@ -90,7 +98,7 @@ public final class AttemptResources {
       }
     }
     if (group == ResourceGroup.EXPORTS) {
-      memory.expectExport();
+      awaitExportMemory();
     }
   }
 
@@ -152,6 +160,17 @@ public final class AttemptResources {
 
   public void releaseMemory() {
     memory.release();
+  }
+
+  private void awaitExportMemory() {
+    for (int pollCount = 0; !memory.tryAdmitExport(); pollCount++) {
+      if (pollCount == MAX_EXPORT_POLL_COUNT) {
+        throw memory.rejectExport();
+      }
+      permit.leaveGroup(); // Other users' exports may fit.
+      control.sleep(EXPORT_POLL_INTERVAL);
+      enterGroup(ResourceGroup.EXPORTS);
+    }
   }
 
   /** Queries that waited with much memory could leave none for those that they wait for. */

@@ -71,6 +71,7 @@ public final class QueryMemory {
     private final List<MemoryReservation> operatorReservations = new ArrayList<>();
     private final Reservation usage = new Reservation(queries);
     private @Nullable Reservation unreadResult;
+    private boolean isAdmittedExport;
 
     Account(QueryOptions options) {
       user = options.user();
@@ -116,9 +117,18 @@ public final class QueryMemory {
       usage.growTo(byteCount);
     }
 
-    /** Reserves in advance, so that no node works for an export that would be rejected (S12). */
-    void expectExport() {
-      resizeUnreadResult(Math.min(EXPECTED_EXPORT_BYTES, unreadResults.getLimit() / 16));
+    /** Reserves in advance, so that no node works for an export that has to wait (S12). */
+    boolean tryAdmitExport() {
+      isAdmittedExport =
+          getUnreadResult()
+              .tryGrowTo(Math.min(EXPECTED_EXPORT_BYTES, unreadResults.getLimit() / 16), 0);
+      return isAdmittedExport;
+    }
+
+    RejectedException rejectExport() {
+      return unreadResults.reject(
+          RejectedException.Reason.QUEUE_TIMEOUT,
+          "an export of user=%s has waited for clients to read other results".formatted(user));
     }
 
     /**
@@ -127,7 +137,12 @@ public final class QueryMemory {
      */
     void beginStreaming() {
       reportUsage();
-      resizeUnreadResult(pool.getReservedBytes());
+      getUnreadResult().release();
+      if (isAdmittedExport) {
+        getUnreadResult().forceGrowTo(pool.getReservedBytes());
+      } else {
+        getUnreadResult().growTo(pool.getReservedBytes());
+      }
     }
 
     void release() {
@@ -138,12 +153,11 @@ public final class QueryMemory {
       }
     }
 
-    private void resizeUnreadResult(long byteCount) {
+    private Reservation getUnreadResult() {
       if (unreadResult == null) {
         unreadResult = new Reservation(unreadResults, readers.getOwner(user));
       }
-      unreadResult.release();
-      unreadResult.growTo(byteCount);
+      return unreadResult;
     }
   }
 }

@@ -92,6 +92,12 @@ public final class QueryPermit {
     }
   }
 
+  /** Like {@link #release}, but later work queues again. */
+  void leaveGroup() {
+    release();
+    group = null;
+  }
+
   /** Idempotent. */
   public void release() {
     if (permit != null) {

@@ -39,20 +39,32 @@ class QueryMemoryTest {
   void refusesOnlyFurtherLargeResultsOfAUserWhoDoesNotRead() {
     warehouse.loadRandomRows(events, 150, new Random(1));
 
-    assertThatThrownBy(
-            () -> {
-              while (unreadResults.size() < MAX_READER_COUNT) {
-                startLargeResult("slow");
-              }
-            })
-        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED)
-        .hasMessageContaining("user=slow");
+    fillShareOfUser("slow");
 
     assertThat(fixture.runQuery(sumWeights(scanTable(events), HUB))).isNotEmpty();
     startLargeResult("other");
     unreadResults.forEach(QueryResult::close);
     fixture.assertNothingLeaked();
     startLargeResult("slow");
+  }
+
+  @Test
+  void delaysAnExportUntilItsUserHasReadOtherResults() {
+    warehouse.loadRandomRows(events, 150, new Random(1));
+    fillShareOfUser("slow");
+    warehouse.setRowCountStatistics(100_000);
+    fixture.nodes.takeExecuteRequests();
+
+    CompletableFuture<List<String>> export =
+        fixture.startReader(openResult(scanTable(events), "slow"));
+
+    assertThat(export).isNotDone();
+    assertThat(fixture.nodes.takeExecuteRequests()).isEmpty();
+    assertThat(fixture.awaitRows(fixture.startReader(openResult(scanTable(events), "other"))))
+        .hasSize(150);
+    unreadResults.forEach(QueryResult::close);
+    assertThat(fixture.awaitRows(export)).hasSize(150);
+    fixture.assertNothingLeaked();
   }
 
   @Test
@@ -137,6 +149,17 @@ class QueryMemoryTest {
   private QueryResult openResult(LogicalPlan plan, String user) {
     return fixture.executor.execute(
         plan, warehouse.getImage(), new QueryOptions(user, Duration.ofMinutes(1), false, 0));
+  }
+
+  private void fillShareOfUser(String user) {
+    assertThatThrownBy(
+            () -> {
+              while (unreadResults.size() < MAX_READER_COUNT) {
+                startLargeResult(user);
+              }
+            })
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED)
+        .hasMessageContaining("user=" + user);
   }
 
   private void startLargeResult(String user) {
