@@ -31,15 +31,17 @@ public final class QuerySql {
 
   /**
    * Returns SQL that misses the plan cache through an alias, and the result cache through a
-   * predicate that is true for every row. {@code queryId} must be positive and never repeat.
+   * predicate that is true for every row and a bound that no weight reaches. One cache entry could
+   * serve the predicate alone for every literal. {@code queryId} must be positive and never repeat.
    */
   public static String formatUniqueQuery(String database, Query query, long queryId) {
     return formatSelect(
-        database,
-        " AS t" + queryId,
-        "weight_grams > -" + queryId + " AND ",
-        query,
-        QuerySql::formatLiteral);
+            database,
+            " AS t" + queryId,
+            "weight_grams > -" + queryId + " AND ",
+            query,
+            QuerySql::formatLiteral)
+        .replace("SUM(weight_grams)", "SUM(GREATEST(weight_grams, -" + queryId + "))");
   }
 
   /**
