@@ -76,6 +76,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Cache misses: their causes, and recovery from an empty cache](cache-misses.md)
 - [Replica choice, retries and hedging](replica-choice.md)
 - [Queries that can stop a storage node](fragment-limits.md)
+- [An independent search for requests that stop the main job](overload-search.md)
 - [The first result cache](result-cache.md) (replaced)
 - [Views: what a cache entry holds, and how it follows changes](views.md)
 - [Deltas: the exact change between two versions of a partition](deltas.md)

@@ -1,0 +1,119 @@
+# An independent search for requests that stop the main job
+
+## Problem
+
+The [admission work](admission.md) fixed a list of overload faults in 0.1.0, and was tested with that list. Nobody had tried to overload
+the features that came after it. This search was done without a part in that code: by reading for memory, time and state that no budget
+counts, and then trying each guess.
+
+A background client sent a 50-row load, and a `COUNT(*)` to each coordinator, every 200 ms. **It never saw a wrong count.** The 8-core
+VM had a load average of 25 to 75, so all times are upper bounds, and even idle periods had waits of up to 0.4 s. Most cases ran once.
+
+## The faults of 0.1.0
+
+Three coordinators of 1 GiB and five nodes of 256 MiB, before and after the changes below. No process exited, and there was no election.
+
+| Case | Outcome | Slowest background request, s |
+|---|---|---|
+| 171 truncations of 365 empty partitions | Done | 0.21, 0.22 |
+| Six tables of 325 x 1,024 tablets | Refused by `max_replicas_per_node` | 0.08, 0.08 |
+| 150 x 1,024 tablets instead; three `SHOW TABLETS` of them | Done | 0.38, 0.57 |
+| 8 queries of `information_schema.columns` over 400,000 columns; 12 in a union | Answered | 0.31, **1.15** |
+| 60 nested `least` calls of 1 MB strings | Error 1037 | 0.13, 0.17 |
+| Quadratic `locate`; gzip of 2 GB of spaces | Ended at the timeout, or refused | 0.17, 0.92 |
+| 40 and 100 queries of a view with 60,000 `IN` values | Answered, but one timed out in `parse_trees` | **2.6, 2.8** |
+| A failed load with 2,000 wrong dates, then a correct one | The second succeeds | 0.40, 0.50 |
+| Defaults of 1 MB; 912 views of 1 MB | Refused by named limits | 0.51, 0.74 |
+| 4,500 idle HTTP connections | No load lost its connection | 0.22, 0.21 |
+
+The view's case misses the goal of 1 s here. It had 0.44 s at a load average of 10 to 18, and was not profiled.
+
+### The disk quota
+
+Five nodes had `disk_quota_bytes=600MiB`, of which `min_free_bytes` takes 256.
+
+- After 153 MB of loads, the fullest nodes had used 260 MB, and one fell to 214 MB free for a second.
+- `TRUNCATE ... FORCE` freed nothing for 43 s, because replicas are dropped after the node's next report.
+- With two interleaved tables and reports every 10 s, four nodes lost 15 to 43 MB at once, 35 s after the drops. Nothing was moved, and only the
+  background client wrote. The space had not returned 20 s later.
+
+The last is the reported pattern, at a smaller size. It matches the node's source: a replica is merged once it has been idle for 60 s,
+a merge ignores `min_free_bytes`, and its inputs stay for `stale_rowset_retention`. The fall to 32 MB was not reproduced.
+A coordinator cannot prevent this, since a compaction limit only rises. The manual's headroom, twice the largest tablet, was too small:
+all recently loaded tablets are merged at the same time.
+
+## New faults
+
+One coordinator, or three where stated, and three nodes; each had 256 MiB.
+
+| Request | Before | Cause | Change, and the result |
+|---|---|---|---|
+| 200 concurrent cached `COUNT(DISTINCT)` with 5,000 groups | **Exit** | Answering from states reserved nothing, took no permit and yielded, so all were decoded at once | `WorkingMemory` charges the query. All 200 are answered. |
+| A cached group key of 2 KB, and loads of 8,000 rows | **Exit** | A dictionary stores the string once, and merges copy it for each row. An advance had 64 MiB on any heap. | A run knows its decoded size, and `StateAdvancer` has a pool. The entry is dropped, and the scan names its limit. |
+| A partial update of 15,000 keys, while a panel sums 900 columns | **Exit** | Only the written bytes were reserved, not the images | `KeyImages` reserves as it grows. The version is a gap. |
+| 2,000 distinct queries with `LATERAL VIEW` | **Exit** | The plan cache gave constant rows no weight | They count. That plan has since lost its rows. |
+| 3,300 sessions with a user variable of 60 KB | **Exit** | Only each session had a limit | They share `session_state`; the 280th is rejected. |
+| 40 queries that explode a JSON array of 900 KB | **Exit** | Each kept the array's tree | One element is parsed at a time. All are answered. |
+| One `json_set` with 15 such values | **Exit** | The limit on strings applied only to the result | It applies to the values first. |
+| 300 `SHOW QUERY PROFILE`, three coordinators | Loads waited 9 s; an **election** | Each copied every peer's records | They queue for memory. Loads waited 0.2 s, on a build that also had other changes. |
+| 4 `json_contains` of two 400 KB arrays | Ran past the timeout and the disconnect | It is quadratic, and was not among the isolated searches | It is isolated, and refused at this size. |
+| A load into a table whose cached panel expands each row a billion times | About one core stayed busy without a query | A background advance had no request, and so no deadline | It has 10 s. |
+| 400 staged two-phase loads into 1,600 tablets, never committed | 84 MiB of each node's heap after 18 s of loading, and growing | Only each replica had a limit | `PrecommitLimit` refuses the 150th, at 41 MiB. |
+| 1,000 abandoned pre-commits, then a deletion in 300 partitions of another table | Every load and query waited 2.9 s | Replay visited all unfinished writes for each partition | One pass over the table's. The deletion took 0.3 s, not 3.1. |
+| A partial update that deletes 600,000 keys | Rejected as retryable, though it could never fit. Six had a small load rejected. | 350 bytes a key, without headroom | `KeySet` uses spare memory, and deletions need none. It succeeds. |
+| A sort with `exec_mem_limit` of 2 MiB | 2.7 MB of unreserved heap for each 105 MB spilled | The index of pages | It counts towards the query. |
+| A failing `CREATE TABLE AS SELECT` while the recycle bin is full | The bin's error hid the query's | The drop is refused | The error has both. The table still remains. |
+
+The master checks the limit on pre-commits, as it does the catalog's, so no record changed. By reading, `TransactionMonitor` also listed every
+pre-committed tablet on the master's loop, and searched a list for each. It now does the first in the background, and uses sets; the gain was not measured.
+
+### Not fixed
+
+Ten concurrent aggregates with keys of 1 KB **exited a node** whose heap already held 41 MiB, with abandoned pre-commits. The same queries got error 1037 on
+fresh nodes of 256 MiB and 1 GiB. By reading, the engine grows a buffer by half before it reserves that, so the peak can be 2.5 times
+`query_memory_bytes`, or 83% of the heap. The protocol tells a coordinator neither figure. It is in the [errata](../protocol/ERRATA.md); the lower setting that they
+advise follows from this arithmetic, and was not tested.
+
+## Large loads that read stored rows
+
+A streamed partial update that created keys committed only if its partitions had no other commit meanwhile. Beside one sender of small loads,
+five of five such loads failed. Any deletion likewise failed a large update of existing keys, and any load one that had looked up sums.
+
+| Option | Verdict |
+|---|---|
+| Hold other commits during the load | Rejected: a slow sender would stop the table. |
+| Spool the rows, and repeat the load during a hold | Not built: the hold lasts as long as the load, and has 2 s. |
+| Commit regardless | Rejected: it loses a concurrent change of the omitted time. |
+| Check the other commits' deltas against the load's keys | Chosen. The work grows with what others changed. |
+
+`KeyReadSet` advances the read versions after each chunk. `SumReadSet` needs no deltas, because the partition's bound says how much others
+have added. Replay's check is unchanged, so a missing delta costs a conflict. A wrong delta could lose an update of the time column.
+
+The last step needs a hold. The existing one let every commit with read versions pass, which these small loads have too. So a hold can now name its load.
+
+With three coordinators and two senders of small loads, six of six loads of 200,000 new keys succeeded. The 329 small loads had a median of 0.13 s and
+a maximum of 1.8 s, while loads into another table reached 1.1 s.
+
+A load can still starve if the result cache is off, if its keys outgrow a third of the free load memory, or if more than 65,536 rows change between two of its chunks.
+Large updates that delete the same keys still conflict with each other.
+
+## What held
+
+| Test | Result |
+|---|---|
+| A spilling sort, ended by its timeout, `KILL`, a disconnect or `query_max_spill_bytes` | No file or reservation remained |
+| `group_concat`, percentiles, windows, `window_funnel`, `DISTINCT`, joins and `explode_numbers` over endless rows | Timeout or error 1037 |
+| 16 cached `COUNT(DISTINCT)` of 2 million values | Error 1037 |
+| 3,000 distinct recurring plans over 20 partitions | 50 MiB of live heap |
+| Eight concurrent loads of 20 MB into a table with cached panels; 300 columns into 1,000 partitions | Loaded or rejected, but the background load waited 3.6 and 3.5 s |
+| Failing and timed-out `INSERT OVERWRITE`; the same statement in a loop | No temporary partition remained; refused once the bin was full |
+| 3,000 failed loads, and 200 listings of them | Under 0.6 s |
+| Profiles and `EXPLAIN` of 24 MB of constants; 40 nested derived functions; `json_extract` with 2,000 paths | Refused by named limits |
+| Small uncached scans beside aggregates that fill the nodes' query memory | None of 180 failed |
+
+## Wrong guesses
+
+- Wide keys first held, because each load exceeded the size of a delta and so dropped the entry. The fault needed narrow rows with a computed wide key.
+- The expensive advance first did nothing with a table of one row, for which no entry was built.
+- `json_extract` with thousands of paths looked like 2 GB of text, but the engine checks the length as it writes.
+- `json_set` first seemed to hold, because the timeout of 2 s ended it before the heap was full.
