@@ -42,7 +42,12 @@ public record PeerSets(List<PeerId> voters, List<PeerId> previousVoters, List<Pe
 
   /** Returns the peer id under which {@code address} has {@code role}. */
   public Optional<PeerId> findPeer(String address, MemberRole role) {
-    return getPeers(role).stream().filter(peer -> getAddress(peer).equals(address)).findAny();
+    for (PeerId peer : getPeers(role)) {
+      if (getAddress(peer).equals(address)) {
+        return Optional.of(peer);
+      }
+    }
+    return Optional.empty();
   }
 
   public List<PeerId> getPeers(MemberRole role) {

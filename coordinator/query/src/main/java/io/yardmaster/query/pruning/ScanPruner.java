@@ -93,7 +93,15 @@ public final class ScanPruner {
 
   /** Returns the index in {@code columns} of each of {@code columnIds}, or -1. */
   public static List<Integer> findColumns(List<Integer> columnIds, List<Column> columns) {
-    List<Integer> scannedIds = Lists.transform(columns, Column::getColumnId);
-    return List.copyOf(Lists.transform(columnIds, scannedIds::indexOf));
+    int[] indexes = new int[columnIds.size()];
+    for (int position = 0; position < indexes.length; position++) {
+      int columnId = columnIds.get(position);
+      int index = 0;
+      while (index < columns.size() && columns.get(index).getColumnId() != columnId) {
+        index++;
+      }
+      indexes[position] = index < columns.size() ? index : -1;
+    }
+    return IntList.of(indexes);
   }
 }
