@@ -5,14 +5,14 @@ percentiles and sorts held their whole input. Nodes are frozen: they have no win
 
 | Option | Verdict |
 |---|---|
-| One tablet or hash range at a time, in parallel | Not built. It needs a fallback for other keys and for one huge partition. |
+| One tablet or hash range at a time, in parallel | Not alone: it needs a fallback for other keys and for one huge partition. Hash ranges were [added on top](#four-workers). |
 | Merge runs that nodes have sorted | Not built. It moves the memory limit to the nodes. |
-| One external sort under every operator | Chosen: one mechanism for all keys, on one thread for each query. |
+| One external sort under every operator | Chosen: one mechanism for all keys. |
 
 A window reads whole partitions into a store that pages to disk, as does its segment tree. An aggregate hashes the groups
 that fit and sorts the rows of the others. `percentile_approx` is exact up to 8,192 values, and then a t-digest.
 
-Seconds in one run of `LargeQueryTest`, with a 1 GiB heap, two nodes and one replica. The 8-core VM was overloaded, more so
+Seconds in one run of `LargeQueryTest` on one thread, with a 1 GiB heap, two nodes and one replica. The 8-core VM was overloaded, more so
 during the smaller size, so the ratios are too favorable.
 
 | Query | 5 million rows | 50 million |
@@ -26,4 +26,31 @@ during the smaller size, so the ratios are too favorable.
 | Sorted export | 4.2 | 40.8 |
 
 The cost: a runaway query no longer fails early. An old test that sorted a triple cross join filled the first limit of 32 GiB
-in nine minutes. The limit is now 16 GiB, and 256 MiB in the executor's tests. Joins still do not spill.
+in nine minutes. The limit is now 16 GiB, and 256 MiB in the executor's tests.
+
+## Four workers
+
+The query's thread divides the rows by the hash of the partition or group keys, and each of four workers runs the unchanged operator
+with a quarter of the buffer. That works for any distribution of the table, which a tablet at a time would not. The hash is mixed
+again: rows arrive tablet by tablet, and the bucket hash would send a whole tablet to one worker.
+
+`row_number` over 10 million rows in one process, with a buffer of 26 MiB, three alternating runs after a warm-up:
+
+| | CPU of the query's thread | CPU of all workers | Elapsed, with 45 runnable threads on 8 cores |
+|---|---|---|---|
+| One thread | 3.8, 3.6, 3.8 s | | 6.8, 7.2, 8.2 s |
+| Four workers | 0.64, 0.69, 0.71 s | 4.1, 4.2, 4.5 s | 10.3, 11.3, 12.3 s |
+
+The workers cost a third more CPU, and without free cores they are slower, probably because each hand-off waits for the scheduler. One thread
+could supply about six. A coordinator has four in all, so that analysts cannot take the cores of dashboards; a second query runs on its own thread.
+Aggregates that nodes support are left out, so no panel pays for the look-ahead that decides whether an input is large.
+
+## Joins and DISTINCT
+
+A window's result is on the coordinator, so its join with a large table is too. Past one buffer, both inputs go to disk in 32 hash
+partitions, up to three levels deep, and the engine joins each pair. Measuring the right input takes one more copy of it: a join of
+300 rows with 300 took 22.1 to 23.0 µs instead of 21.2 to 23.0. `DISTINCT` keeps its hash table once that is full, and sorts the values that it lacks.
+
+[The manual](../docs/compatibility.md#time-at-ten-times-the-input) has the run with all of these. Its ratios are 4 to 15 for ten times the
+rows; the load average varied between 25 and 50, so they show only that nothing is quadratic. With two nodes and one replica,
+rebalancing twice aborted the load of the test data (`they were replaced during the load`), so the timing tests use one node.
