@@ -69,6 +69,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [Distributed plans: assume the cheap case, restart when it is wrong](distributed-plans.md)
 - [Join order from row counts alone](join-order.md)
 - [The cost of a look-up](look-up-path.md)
+- [The cost of a cached panel](panel-path.md)
 - [The MySQL front end: one virtual thread per connection, and memory counted in tokens](mysql-front-end.md)
 - [Salted hashes with a login protocol that has no salt](password-storage.md)
 - [A plan cache for changing literals](plan-cache.md)

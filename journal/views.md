@@ -48,6 +48,7 @@ The goal was tens of microseconds an answer. Answers of up to 10 rows reach it, 
 top groups and distinct counts miss it: their cost follows the groups that they rank or count, not the rows that they
 return. Advancing is 10 to 60 times slower than the engine's update of a hash table in place (0.03 to 0.23 µs a row). That
 pays for immutable states at a tenth of the memory, and is 0.3% of a core for one entry of the hottest table.
+[Later changes](panel-path.md) made answers two to five times faster.
 
 The reported bytes were checked against the heap that 40 MB of copies retained. They were within 3% from 75 KB to 1.5 MB.
 Each definition took 1.2 KB more than assumed, which is corrected. The 4.4 MB entry took 5.8 MB, probably because G1
