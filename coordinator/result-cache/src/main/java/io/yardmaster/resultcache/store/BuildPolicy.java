@@ -22,7 +22,9 @@ final class BuildPolicy {
     BUILD,
     /** The view is worth its memory, but its misses have not yet cost as much as its build. */
     DEFER,
-    REJECT
+    REJECT,
+    /** The view has not occurred before, so no more specific one has either. */
+    NEW
   }
 
   private record TableView(HashCode fingerprint, long tableId) {}
@@ -81,10 +83,13 @@ final class BuildPolicy {
     return OptionalInt.empty();
   }
 
-  /** Returns whether a query of the table has had each of these views. */
+  /**
+   * Returns whether a query of the table has had each of these views, and keeps their records from
+   * eviction.
+   */
   boolean hasSeenViews(List<HashCode> fingerprints, long tableId) {
     return Iterables.all(
-        fingerprints, fingerprint -> history.containsKey(new TableView(fingerprint, tableId)));
+        fingerprints, fingerprint -> history.get(new TableView(fingerprint, tableId)) != null);
   }
 
   /**
@@ -113,6 +118,7 @@ final class BuildPolicy {
       if (!entry.canServe(tablets.getVersion())) {
         return switch (decision) {
           case BUILD -> entry.getMissCause();
+          case NEW -> MissCause.NEW_PLAN;
           case DEFER -> MissCause.NOT_WORTH_BUILD;
           case REJECT ->
               entry.getStatistics().isInBackoff(clock.nanoTime())
@@ -127,7 +133,7 @@ final class BuildPolicy {
   private Decision recordMiss(
       EntryDefinition definition, PartitionTablets tablets, Set<HashCode> newFingerprints) {
     if (newFingerprints.contains(definition.getFingerprint())) {
-      return Decision.REJECT;
+      return Decision.NEW;
     }
     SizeSample sample =
         history.putIfAbsent(
@@ -135,7 +141,7 @@ final class BuildPolicy {
             SizeSample.UNKNOWN);
     if (sample == null) {
       newFingerprints.add(definition.getFingerprint());
-      return Decision.REJECT;
+      return Decision.NEW;
     }
     CacheEntry entry = store.findOrCreateEntry(new EntryKey(definition, tablets));
     if (entry == null) {

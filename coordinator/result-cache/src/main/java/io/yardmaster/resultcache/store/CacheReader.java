@@ -7,6 +7,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +81,11 @@ public final class CacheReader implements AutoCloseable {
         entries.forEach(
             entry -> entry.getStatistics().recordHit(tablets.estimateScanCost(), nowNanos));
         return new CacheRead(index, getStates(entries, tablets), /* awaitsBuild= */ false);
+      }
+      // Deriving the other candidates is costly, and none has entries before the first has
+      // occurred.
+      if (index == 0 && candidates.size() > 1 && isNew(candidates.getFirst(), tablets)) {
+        break;
       }
     }
     return null;
@@ -176,6 +182,12 @@ public final class CacheReader implements AutoCloseable {
     unstartedClaims.clear();
     ownedClaims.forEach(CacheEntry.Claim::abandon);
     ownedClaims.clear();
+  }
+
+  private boolean isNew(List<EntryDefinition> candidate, PartitionTablets tablets) {
+    List<HashCode> fingerprints = Lists.transform(candidate, EntryDefinition::getFingerprint);
+    return !Collections.disjoint(newFingerprints, fingerprints)
+        || !policy.hasSeenViews(fingerprints, tablets.partition().tableId());
   }
 
   private boolean tryClaim(EntryDefinition definition, PartitionTablets tablets) {
