@@ -7,6 +7,8 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
@@ -35,10 +37,14 @@ public final class TypeConverter {
           .put(TypeKind.STRING, SqlTypeName.VARCHAR)
           .buildOrThrow();
 
+  /** There are fewer than 1,000 types, nearly all of them decimals. */
+  private static final Map<DataType, RelDataType> CALCITE_TYPES = new ConcurrentHashMap<>();
+
   private TypeConverter() {}
 
   public static RelDataType toCalcite(DataType type) {
-    return TYPE_FACTORY.createTypeWithNullability(createSqlType(type), true);
+    return CALCITE_TYPES.computeIfAbsent(
+        type, key -> TYPE_FACTORY.createTypeWithNullability(createSqlType(key), true));
   }
 
   private static RelDataType createSqlType(DataType type) {
