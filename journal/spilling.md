@@ -41,15 +41,16 @@ again: rows arrive tablet by tablet, and the bucket hash would send a whole tabl
 | One thread | 3.8, 3.6, 3.8 s | | 6.8, 7.2, 8.2 s |
 | Four workers | 0.64, 0.69, 0.71 s | 4.1, 4.2, 4.5 s | 10.3, 11.3, 12.3 s |
 
-The workers cost a third more CPU, and without free cores they are slower, probably because each hand-off waits for the scheduler. One thread
-could supply about six. A coordinator has four in all, so that analysts cannot take the cores of dashboards; a second query runs on its own thread.
+On an idle 32-core VM, four alternating runs took 4.7, 4.9, 4.5 and 4.7 s on one thread, and 2.4, 2.4, 2.4 and 2.5 s with workers: twice as fast,
+where the CPU times had suggested three to four times. The workers cost up to 37% more CPU, and without free cores they are slower, probably because
+each hand-off waits for the scheduler. A coordinator has four in all, so that analysts cannot take the cores of dashboards; a second query runs on its own thread.
 Aggregates that nodes support are left out, so no panel pays for the look-ahead that decides whether an input is large.
 
 ## Joins and DISTINCT
 
 A window's result is on the coordinator, so its join with a large table is too. Past one buffer, both inputs go to disk in 32 hash
 partitions, up to three levels deep, and the engine joins each pair. Measuring the right input takes one more copy of it: a join of
-300 rows with 300 took 22.1 to 23.0 µs instead of 21.2 to 23.0. `DISTINCT` keeps its hash table once that is full, and sorts the values that it lacks.
+300 rows with 300 took 22.1 to 23.0 µs instead of 21.2 to 23.0, and on the larger VM 18 to 29 instead of 17 to 25. `DISTINCT` keeps its hash table once that is full, and sorts the values that it lacks.
 
 [The manual](../docs/compatibility.md#time-at-ten-times-the-input) has the run with all of these. Its ratios are 4 to 15 for ten times the
 rows; the load average varied between 25 and 50, so they show only that nothing is quadratic. With two nodes and one replica,
