@@ -96,3 +96,35 @@ Without the cache the limit is the machine, of which the nodes take more than ha
 35,000 the coordinators take 225: 95 on the carriers, 51 for storage I/O, 36 for MySQL I/O and at least 23 for barriers. At
 45,000 they take 180, and at 80,000 with the cache 150. The carriers' profile is flat: planning 17%, pruning 16%, starting
 the stage 13%, the lexer 13% and column definitions 10%, on an overloaded 8-core VM.
+
+## Regressions with the advancing cache
+
+[Entries that advance](cache-entries.md) were designed for panels, and look-ups went through them too. At 9c5ccad, three alternating runs on 32
+cores achieved 25,000 to 33,000 Zipf look-ups a second, against 42,000 to 52,000 for release 0.1.0. Profiles on a small cluster showed three causes:
+
+- An entry was built only at the second miss, so fewer look-ups hit: 50% instead of 78% in the first window.
+- The build ran on other threads than the query.
+- Each key was an entry of 1 KB, which every sweep visited. It also took a record in the history of plans, which the panels need.
+
+`LookUpCache` (8c9e6cc) is a Caffeine cache that the query's own scan fills, with encoded rows. It gives up shared misses, and results above 64 KiB.
+
+The table has the coordinator's CPU time without the compiler threads, relative to the release. Both builds ran **at the same time** with the same seed, on `ci`
+with three nodes and one coordinator, so that they shared the 8-core VM's other load. Each figure is one window of 14 s.
+
+| Scenario, and queries a second | Before | After | Hit rate afterwards |
+|---|---|---|---|
+| Uniform look-ups; 1,000 before, 400 to 500 after | 1.30, 1.27, 1.24 | 1.06, 1.16, 1.15, 1.11 | The release's |
+| Zipf look-ups, likewise | 1.22, 1.13 | 1.16, 1.23 | The release's |
+| Queries that never repeat; 200 (f1564cf) | Not comparable | 1.12, 1.07, 1.12 | 0.02 in both |
+| The usual mix on small data; 200 (f1564cf) | Not comparable | 1.24, 1.13, 1.09, while the nodes took 0.86, 0.68, 0.51 | 0.79 to 0.94, against 0.28 to 0.35 |
+
+What remains is spread out. The largest new parts of a look-up are the bounds on expression costs and the console's counters, at about 1% each.
+
+Queries that never repeat had a p50 of 5.4, 7.0 and 5.8 ms, against 5.0, 6.4 and 5.5, and a p99 of 26, 44 and 31 against 24, 28 and 22. So they are still
+slightly slower than in the release: binding compares numbers exactly, and a stage looks for views and value ranges. Three changes each removed work that had 2 to 3% of a profile:
+
+- Calcite's field trimmer found its overloads through failed reflective lookups, with a stack trace for each (2e23ec7).
+- A new plan derived all its candidate views, although only the most general one can be built at its second run.
+- Each conversion of a type went through Calcite's interning.
+
+The scenario itself had stopped testing this. One entry served its changing filter, with a hit rate of 0.93, so it now also varies a literal inside a sum.
