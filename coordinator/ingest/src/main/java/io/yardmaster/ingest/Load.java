@@ -7,7 +7,6 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.DeletedKeys;
 import io.yardmaster.ingest.lookup.KeyLookup;
-import io.yardmaster.ingest.lookup.KeyReadSet;
 import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -56,7 +55,6 @@ public final class Load implements AutoCloseable {
   private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
-  private final Optional<KeyReadSet> readKeys;
 
   /** The options of this load if it commits outside a group. */
   private final CommitOptions ownCommitOptions;
@@ -103,11 +101,6 @@ public final class Load implements AutoCloseable {
         request
             .commitOptions()
             .withKeysReadIndex(newKeyRule.isPresent() ? context.getImage().journalIndex() : 0);
-    readKeys = newKeyRule.map(rule -> new KeyReadSet(lookup, rule));
-    if (request.commitOptions().twoPhase()) {
-      // No validation could cover the time after the pre-commit.
-      readKeys.ifPresent(KeyReadSet::close);
-    }
   }
 
   /** Sets the time that the caller spent on the request before it began this load. */
@@ -172,8 +165,10 @@ public final class Load implements AutoCloseable {
 
   /** The second half of {@link #appendRows}: adds the rows that are still selected. */
   public void appendConvertedRows(Batch rows, RowSelection selection) {
-    readKeys.ifPresent(keys -> keys.addKeys(rows.retainRows(selection::isSelected)));
-    newKeyRule.ifPresent(rule -> lookup.rejectNewKeys(rule, rows, selection, createDeadline()));
+    newKeyRule.ifPresent(
+        rule ->
+            lookup.rejectNewKeys(
+                rule, request.partitionNames(), rows, selection, createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
     deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));
     // Only a group merges all rows of a load in order, and so can complete a rewritten key.
@@ -213,7 +208,6 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     deletedKeys.ifPresent(DeletedKeys::close);
-    readKeys.ifPresent(KeyReadSet::close);
     if (!ended) {
       ended = true;
       if (stream != null) {
@@ -239,7 +233,7 @@ public final class Load implements AutoCloseable {
     }
     if (memory.isChunkFull() && !memory.tryGrowChunk()) {
       if (stream == null) {
-        stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, readKeys);
+        stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
       }
       stream.writeRows(buffer.takeRows(), this::createDeadline);
     }

@@ -11,7 +11,6 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.ingest.group.GroupCommitter;
 import io.yardmaster.ingest.group.LoadForwarder;
 import io.yardmaster.ingest.lookup.KeyLookup;
-import io.yardmaster.ingest.lookup.RowChangeSource;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.lookup.TableScanner;
 import io.yardmaster.ingest.row.PartitionCreator;
@@ -59,7 +58,7 @@ public final class LoadService {
   /** Runs everything on {@code loop}, as a simulation must. */
   public LoadService(
       ClusterContext cluster, Admission admission, EventLoop loop, RandomGenerator random) {
-    this(cluster, admission, loop, loop, random, TableScanner.UNSUPPORTED, RowChangeSource.NONE);
+    this(cluster, admission, loop, loop, random, TableScanner.UNSUPPORTED);
   }
 
   /** {@code workers} encode rows. {@code random} must be seeded differently in each process. */
@@ -69,8 +68,7 @@ public final class LoadService {
       EventLoop loop,
       Executor workers,
       RandomGenerator random,
-      TableScanner scanner,
-      RowChangeSource changes) {
+      TableScanner scanner) {
     this.random = new Random(random.nextLong());
     this.admission = admission;
     memoryFactory = new LoadMemory.Factory(admission);
@@ -79,11 +77,7 @@ public final class LoadService {
     new BacklogExchange(context.limiter(), cluster.master(), loop).start();
     lookup =
         new KeyLookup(
-            context,
-            scanner,
-            changes,
-            admission.getMemory(MemoryShare.LOADS),
-            new SumBoundScanner());
+            context, scanner, admission.getMemory(MemoryShare.LOADS), new SumBoundScanner());
     directCommitter = new DirectCommitter(context);
     GroupCommitter groupCommitter = new GroupCommitter(context, lookup);
     LoadForwarder forwarder =

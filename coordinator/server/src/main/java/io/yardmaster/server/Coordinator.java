@@ -21,13 +21,13 @@ import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
-import io.yardmaster.ingest.lookup.RowChangeSource;
 import io.yardmaster.master.Master;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.planner.QueryPlanner;
+import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.cache.ResultCacheFactory;
 import io.yardmaster.query.execution.DistributedQueryExecutor;
@@ -42,7 +42,6 @@ import io.yardmaster.server.http.BasicAuthentication;
 import io.yardmaster.server.http.HttpRouter;
 import io.yardmaster.server.http.HttpServer;
 import io.yardmaster.server.http.HttpSettings;
-import io.yardmaster.server.load.DeltaChangeSource;
 import io.yardmaster.server.load.LoadRoutes;
 import io.yardmaster.server.monitoring.Metrics;
 import io.yardmaster.server.monitoring.MonitoringRoutes;
@@ -206,7 +205,7 @@ public final class Coordinator implements AutoCloseable {
     planCacheMemory.reserve(planCacheMemory.getLimit());
     QueryPlanner planner = new QueryPlanner(parser, planCacheMemory.getLimit(), registry);
     cluster.changes().addListener(new PublishLatencyListener(admission.getScanPacer()));
-    DistributedQueryExecutor executor =
+    QueryExecutor executor =
         new DistributedQueryExecutor(
             cluster,
             admission,
@@ -225,11 +224,7 @@ public final class Coordinator implements AutoCloseable {
             addComponent(transport.createEventLoop(IoThread.INGEST)),
             Thread::startVirtualThread,
             new SecureRandom(),
-            new QueryTableScanner(executor),
-            executor
-                .findDeltaSource()
-                .<RowChangeSource>map(DeltaChangeSource::new)
-                .orElse(RowChangeSource.NONE));
+            new QueryTableScanner(executor));
     Authenticator authenticator = new Authenticator(cluster);
     SessionManager sessions =
         new SessionManager(cluster, admission, authenticator, parser, planner, executor, loads);

@@ -47,16 +47,18 @@ public final class CheckedStream {
 
   private record Completion(NewKeyRule rule, StreamingTransaction transaction) {}
 
-  /** {@code keys} is present if the load has a {@link NewKeyRule}. */
   public CheckedStream(
-      KeyLookup lookup, WriteSchema schema, CommitOptions options, Optional<KeyReadSet> keys) {
+      KeyLookup lookup,
+      WriteSchema schema,
+      CommitOptions options,
+      Optional<NewKeyRule> newKeyRule) {
     this.lookup = lookup;
     this.schema = schema;
     this.options = options;
-    readSet = keys.isPresent() ? keys.get() : new SumReadSet();
+    readSet = newKeyRule.isPresent() ? new KeyReadSet(lookup, newKeyRule.get()) : new SumReadSet();
     transaction = new StreamingTransaction(lookup.context(), schema, options);
     completion =
-        keys.map(KeyReadSet::getRule)
+        newKeyRule
             .filter(rule -> rule.findRejectionReason().isEmpty())
             .map(
                 rule ->
@@ -79,19 +81,22 @@ public final class CheckedStream {
   /** See {@link StreamingTransaction#commit}. */
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
-    PartitionedRows merged = mergeRows(lastRows, deadline);
-    if (dependsOnReads) {
-      return commitOnReadVersions(merged, label, deadline);
+    try (readSet) {
+      PartitionedRows merged = mergeRows(lastRows, deadline);
+      if (dependsOnReads) {
+        return commitOnReadVersions(merged, label, deadline);
+      }
+      if (completion != null) {
+        completion.transaction().abort();
+      }
+      return hasUnrelatedDeletion(deadline)
+          ? commitOnReadVersions(lastRows, label, deadline)
+          : transaction.commit(lastRows, label, deadline);
     }
-    if (completion != null) {
-      completion.transaction().abort();
-    }
-    return hasUnrelatedDeletion(deadline)
-        ? commitOnReadVersions(lastRows, label, deadline)
-        : transaction.commit(lastRows, label, deadline);
   }
 
   public void abort() {
+    readSet.close();
     transaction.abort();
     if (completion != null) {
       completion.transaction().abort();
@@ -100,7 +105,8 @@ public final class CheckedStream {
 
   /** Replay refuses a commit without read versions after any deletion, whichever keys it had. */
   private boolean hasUnrelatedDeletion(LongSupplier deadline) {
-    if (options.keysReadIndex() == 0) {
+    // No validation could cover the time after a pre-commit.
+    if (options.keysReadIndex() == 0 || options.twoPhase()) {
       return false;
     }
     MetadataImage image =
@@ -108,15 +114,17 @@ public final class CheckedStream {
     return readVersions.keySet().stream()
             .map(id -> PartitionGuard.getLivePartition(image, id).writes())
             .anyMatch(writes -> writes.lastDeletionIndex() > options.keysReadIndex())
-        && advanceReadVersions(image);
+        && advanceReadVersions(deadline);
   }
 
   private CompletableFuture<LoadResult> commitOnReadVersions(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
-    // The table's other loads wait during the hold, so it includes no rows.
+    // The table's other loads wait during the hold, so it includes no rows, and validates only
+    // the partitions that change after a first validation.
     transaction.writeRows(lastRows, deadline);
     Futures.await(transaction.getPreviousWrite());
-    if (lookup.context().getImage().supports(Feature.EXCLUSIVE_COMMIT_HOLDS)) {
+    if (advanceReadVersions(deadline)
+        && lookup.context().getImage().supports(Feature.EXCLUSIVE_COMMIT_HOLDS)) {
       Futures.await(
           lookup
               .context()
@@ -127,21 +135,23 @@ public final class CheckedStream {
                       .setHoldCommitsTableId(schema.tableId())
                       .setHolderAttemptId(label.getAttemptId())
                       .build()));
+      advanceReadVersions(deadline);
     }
     // Replay refuses a version that stays outdated, which also ends the hold.
-    advanceReadVersions(lookup.awaitCommittedVersions(readVersions.keySet(), deadline.getAsLong()));
     transaction.setReadVersions(
         List.copyOf(Maps.transformEntries(readVersions, KeyLookup::createVersion).values()));
     return transaction.commit(new RowBuffer(schema).takeRows(), label, deadline);
   }
 
-  /** Returns whether every partition has advanced to its visible version in {@code image}. */
+  /** Returns whether every partition has advanced to its last committed version. */
   @CanIgnoreReturnValue
-  private boolean advanceReadVersions(MetadataImage image) {
+  private boolean advanceReadVersions(LongSupplier deadline) {
+    MetadataImage image =
+        lookup.awaitCommittedVersions(readVersions.keySet(), deadline.getAsLong());
     boolean areAllValid = true;
     for (Map.Entry<Long, Long> entry : readVersions.entrySet()) {
       Partition partition = PartitionGuard.getLivePartition(image, entry.getKey());
-      if (readSet.validateAt(partition)) {
+      if (readSet.validateAt(partition, image, deadline.getAsLong())) {
         entry.setValue(partition.visibleVersion());
       } else {
         areAllValid = false;
@@ -159,11 +169,13 @@ public final class CheckedStream {
     switch (readSet) {
       case SumReadSet sums -> checkSums(sums, rows, image, deadline);
       case KeyReadSet keys -> {
-        advanceReadVersions(image); // Changes are not kept until the end of a long load.
-        keys.finishChunk();
+        if (completion != null) {
+          return completeRows(completion, keys, rows, deadline.getAsLong());
+        }
+        keys.addExistingKeys(rows, options.keysReadIndex());
       }
     }
-    return completion == null ? rows : completeRows(completion, rows, deadline.getAsLong());
+    return rows;
   }
 
   private void checkSums(
@@ -191,10 +203,11 @@ public final class CheckedStream {
   }
 
   private PartitionedRows completeRows(
-      Completion target, PartitionedRows rows, long deadlineNanos) {
+      Completion target, KeyReadSet keys, PartitionedRows rows, long deadlineNanos) {
     NewKeyRule rule = target.rule();
     try (StoredRows stored = new StoredRows(rule.table(), lookup.memory())) {
-      readChunk(stored, rule, rows, deadlineNanos);
+      MetadataImage image = readChunk(stored, rule, rows, deadlineNanos);
+      keys.addStoredRows(rows, stored, image);
       if (!dependsOnReads && createsKey(rule, rows, stored)) {
         dependsOnReads = true;
         transaction.abort();
@@ -204,10 +217,13 @@ public final class CheckedStream {
     }
   }
 
-  private void readChunk(
+  /** Returns the image at which it read. */
+  @CanIgnoreReturnValue
+  private MetadataImage readChunk(
       StoredRows stored, MergeRule rule, PartitionedRows rows, long deadlineNanos) {
     MetadataImage image = lookup.awaitCommittedVersions(rows.batches().keySet(), deadlineNanos);
-    lookup.readRows(stored, rule, rows.batches().values(), image, deadlineNanos);
+    lookup.readRows(stored, rule, rows.batches(), image, deadlineNanos);
+    return image;
   }
 
   private static boolean createsKey(NewKeyRule rule, PartitionedRows rows, StoredRows stored) {

@@ -1,14 +1,14 @@
 package io.yardmaster.ingest.lookup;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.PartitionGuard;
@@ -20,28 +20,24 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.LocalDateTime;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the stored rows of a load's keys. Thread-safe; all methods that read rows block. */
 public record KeyLookup(
-    TransactionContext context,
-    TableScanner scanner,
-    RowChangeSource changes,
-    Budget memory,
-    SumBoundScanner sumScanner) {
-  private static final int KEYS_PER_SCAN = 2048;
+    TransactionContext context, TableScanner scanner, Budget memory, SumBoundScanner sumScanner) {
 
   /**
    * The rows to write for a group of loads, which are right only while {@code readVersions} are
@@ -72,7 +68,11 @@ public record KeyLookup(
 
   /** Rejects each selected row that would create a key, if {@code rule} allows none. */
   public void rejectNewKeys(
-      NewKeyRule rule, Batch rows, RowSelection selection, long deadlineNanos) {
+      NewKeyRule rule,
+      List<String> partitionNames,
+      Batch rows,
+      RowSelection selection,
+      long deadlineNanos) {
     Optional<String> reason = rule.findRejectionReason();
     if (reason.isEmpty()) {
       return;
@@ -81,6 +81,7 @@ public record KeyLookup(
       readRows(
           stored,
           rule,
+          partitionNames,
           List.of(rows.retainRows(selection::isSelected)),
           context.getImage(),
           deadlineNanos);
@@ -102,16 +103,25 @@ public record KeyLookup(
 
     RowBuffer output = new RowBuffer(firstRule.getOutputSchema());
     Map<LoadLabel, YardmasterException> failures = new HashMap<>();
-    try (StoredRows stored = new StoredRows(table, memory)) {
-      readRows(stored, firstRule, allRows.batches().values(), image, deadlineNanos);
-      for (BufferedLoad load : loads) {
-        try {
-          stored
-              .mergeLoad(createRule(table, load), load.rows())
-              .batches()
-              .forEach(output::appendRows);
-        } catch (YardmasterException e) {
-          failures.put(load.label(), e);
+    // A temporary partition has the same keys as the one that it will replace.
+    for (Set<Long> areaIds : groupByStagingArea(partitionIds, image)) {
+      try (StoredRows stored = new StoredRows(table, memory)) {
+        readRows(
+            stored,
+            firstRule,
+            Maps.filterKeys(allRows.batches(), areaIds::contains),
+            image,
+            deadlineNanos);
+        for (BufferedLoad load :
+            Iterables.filter(loads, load -> areaIds.containsAll(load.getPartitionIds()))) {
+          try {
+            stored
+                .mergeLoad(createRule(table, load), load.rows())
+                .batches()
+                .forEach(output::appendRows);
+          } catch (YardmasterException e) {
+            failures.put(load.label(), e);
+          }
         }
       }
     }
@@ -138,10 +148,24 @@ public record KeyLookup(
             context.getRemainingTime(deadlineNanos)));
   }
 
-  /** Adds the keys of {@code batches} and their rows to {@code stored}. */
+  /** Adds the keys of {@code batchesByPartitionId} and their rows to {@code stored}. */
   void readRows(
       StoredRows stored,
       MergeRule rule,
+      Map<Long, Batch> batchesByPartitionId,
+      MetadataImage image,
+      long deadlineNanos) {
+    List<String> partitionNames =
+        batchesByPartitionId.keySet().stream()
+            .map(id -> PartitionGuard.getLivePartition(image, id).definition().getName())
+            .toList();
+    readRows(stored, rule, partitionNames, batchesByPartitionId.values(), image, deadlineNanos);
+  }
+
+  private void readRows(
+      StoredRows stored,
+      MergeRule rule,
+      List<String> partitionNames,
       Collection<Batch> batches,
       MetadataImage image,
       long deadlineNanos) {
@@ -149,26 +173,32 @@ public record KeyLookup(
     List<Column> columns =
         Stream.concat(keyColumns.stream(), rule.getReadColumns().stream()).toList();
 
-    for (Batch batch : batches) {
-      stored.addKeys(batch);
-      for (int start = 0; start < batch.getRowCount(); start += KEYS_PER_SCAN) {
-        Batch keys = batch.slice(start, Math.min(batch.getRowCount(), start + KEYS_PER_SCAN));
-        Expr predicate =
-            IntStream.range(0, keyColumns.size())
-                .mapToObj(index -> matchColumn(keys, index))
-                .reduce((left, right) -> createCondition("and", List.of(left, right)))
-                .orElseThrow();
-        scanner.scanRows(
-            new TableScanner.Scan(rule.table().id(), List.of(), columns, predicate),
-            image,
-            context.getRemainingTime(deadlineNanos),
-            stored::addScannedRows);
-      }
+    batches.forEach(stored::addKeys);
+    for (Expr predicate : KeyPredicates.matchKeys(batches, keyColumns.size())) {
+      scanner.scanRows(
+          new TableScanner.Scan(rule.table().id(), partitionNames, columns, predicate),
+          image,
+          context.getRemainingTime(deadlineNanos),
+          stored::addScannedRows);
     }
   }
 
   static PartitionVersion createVersion(long partitionId, long version) {
     return PartitionVersion.newBuilder().setPartitionId(partitionId).setVersion(version).build();
+  }
+
+  private static Collection<Set<Long>> groupByStagingArea(
+      Set<Long> partitionIds, MetadataImage image) {
+    Map<Optional<String>, Set<Long>> idsByArea = new LinkedHashMap<>();
+    for (long id : partitionIds) {
+      PartitionDefinition definition = PartitionGuard.getLivePartition(image, id).definition();
+      Optional<String> area =
+          definition.hasStaging()
+              ? Optional.of(definition.getStaging().getArea())
+              : Optional.empty();
+      idsByArea.computeIfAbsent(area, _ -> new HashSet<>()).add(id);
+    }
+    return idsByArea.values();
   }
 
   private static MergeRule createRule(Table table, BufferedLoad load) {
@@ -187,30 +217,5 @@ public record KeyLookup(
   private static boolean isPublished(Partition target, MetadataImage image) {
     Partition partition = image.partitions().get(target.id());
     return partition == null || partition.visibleVersion() >= target.committedVersion();
-  }
-
-  /** Matches the values of one key column, in the forms by which a node seeks (Q2). */
-  private static Expr matchColumn(Batch keys, int index) {
-    Vector vector = keys.getColumn(index);
-    Expr column = new Expr.ColumnReference(index, vector.getType());
-    Set<Expr> arguments = new LinkedHashSet<>(List.of(column));
-    boolean hasNull = false;
-    for (int row = 0; row < keys.getRowCount(); row++) {
-      if (vector.isNull(row)) {
-        hasNull = true;
-      } else {
-        arguments.add(new Expr.Constant(vector.getType(), vector.getObject(row)));
-      }
-    }
-    Expr isNull = createCondition("is_null", List.of(column));
-    if (arguments.size() == 1) {
-      return isNull;
-    }
-    Expr isListed = createCondition(arguments.size() == 2 ? "equal" : "in", List.copyOf(arguments));
-    return hasNull ? createCondition("or", List.of(isListed, isNull)) : isListed;
-  }
-
-  static Expr createCondition(String function, List<Expr> arguments) {
-    return new Expr.Call(function, Types.BOOLEAN, arguments);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Keys of one load, for as long as they fit in memory that other loads can spare. */
 final class KeySet implements AutoCloseable {
   /** The set leaves this multiple of its own size free. */
-  private static final int HEADROOM_FACTOR = 2;
+  static final int HEADROOM_FACTOR = 2;
 
   private final List<Integer> keyIndexes;
   private final Reservation reservation;

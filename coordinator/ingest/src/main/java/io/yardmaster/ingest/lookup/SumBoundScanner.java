@@ -86,12 +86,12 @@ public final class SumBoundScanner {
       conditions.add(createComparison("greater", sum, half));
       conditions.add(createComparison("less", sum, half.negate()));
     }
-    return KeyLookup.createCondition("or", conditions);
+    return KeyPredicates.createCondition("or", conditions);
   }
 
   private static Expr createComparison(String function, Expr sum, BigDecimal value) {
     DataType type = sum.type();
-    return KeyLookup.createCondition(
+    return KeyPredicates.createCondition(
         function,
         List.of(
             sum,

@@ -43,7 +43,7 @@ final class SumReadSet implements ReadSet {
   }
 
   @Override
-  public boolean validateAt(Partition partition) {
+  public boolean validateAt(Partition partition, MetadataImage image, long deadlineNanos) {
     double addedBound =
         partition.writes().sumBound() - requireNonNull(startBounds.get(partition.id()));
     return partition.hasSumBound()

@@ -26,11 +26,8 @@ import io.yardmaster.query.plan.SizeFeedback;
 import io.yardmaster.query.pruning.ScanPruner;
 import io.yardmaster.query.resource.QueryMemory;
 import io.yardmaster.query.resource.QueryServices;
-import io.yardmaster.resultcache.delta.DeltaSource;
-import io.yardmaster.resultcache.store.ResultCache;
 import io.yardmaster.rpc.StorageClient;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -100,11 +97,6 @@ public final class DistributedQueryExecutor implements QueryExecutor {
         services.createPhysicalPlan(plan, image, new SizeFeedback()),
         node ->
             node instanceof PhysicalPlan.Gather gather ? describeCacheMode(gather, isHeavy) : "");
-  }
-
-  /** Returns the deltas that the result cache collects, unless it is turned off. */
-  public Optional<DeltaSource> findDeltaSource() {
-    return Optional.ofNullable(services.resultCache()).map(ResultCache::getDeltaSource);
   }
 
   private String describeCacheMode(PhysicalPlan.Gather gather, boolean isHeavy) {

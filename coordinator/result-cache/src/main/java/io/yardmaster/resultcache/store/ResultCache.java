@@ -90,10 +90,6 @@ public final class ResultCache {
     return new CacheReader(services, store, policy, scheduler, image, queryScanner);
   }
 
-  public DeltaSource getDeltaSource() {
-    return services.deltas();
-  }
-
   /** Drops every entry, and with it its memory and its subscription. */
   public void removeAllEntries() {
     store.removeAllEntries();

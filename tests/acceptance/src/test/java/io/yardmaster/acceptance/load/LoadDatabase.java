@@ -6,18 +6,27 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A database of the shared cluster. Loads use one coordinator, and statements another. */
+/** A database for the loads and statements of one test. */
 final class LoadDatabase {
   private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
 
   private final String name = "loaded_" + DATABASE_COUNT.incrementAndGet();
-  private final Curl curl = Curl.ofRoot(TestCluster.getShared().getClient(0));
+  private final Curl curl;
+  private final CoordinatorClient sqlClient;
 
+  /** In the shared cluster, loads use one coordinator, and statements another. */
   LoadDatabase() {
+    this(TestCluster.getShared().getClient(0), TestCluster.getShared().getClient(1));
+  }
+
+  LoadDatabase(CoordinatorClient loadClient, CoordinatorClient sqlClient) {
+    curl = Curl.ofRoot(loadClient);
+    this.sqlClient = sqlClient;
     executeSql("CREATE DATABASE $db");
   }
 
@@ -25,8 +34,7 @@ final class LoadDatabase {
   @CanIgnoreReturnValue
   List<String> executeSql(String sql) {
     return Lists.transform(
-        TestCluster.getShared().getClient(1).executeSql(sql.replace("$db", name)),
-        row -> row.values().toString());
+        sqlClient.executeSql(sql.replace("$db", name)), row -> row.values().toString());
   }
 
   JsonNode sendLoad(String table, String body, String... headers) {

@@ -3,6 +3,7 @@ package io.yardmaster.acceptance.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.yardmaster.testing.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -19,7 +20,7 @@ class PartialUpdateTest {
 
   private static final String PARTIAL = "partial_columns:true";
 
-  private final LoadDatabase database = new LoadDatabase();
+  private LoadDatabase database = new LoadDatabase();
 
   @ParameterizedTest
   @ValueSource(strings = {"", "PROPERTIES ('function_column.sequence_col' = 'made')"})
@@ -202,6 +203,38 @@ class PartialUpdateTest {
         .containsExactly("[" + LARGE_ROW_COUNT + "]");
   }
 
+  @Test
+  void largeLoadSucceedsOnBusyTableWithoutResultCache() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .putCoordinatorSetting("query_result_cache_bytes", "0")
+            .start()) {
+      database = new LoadDatabase(cluster.getClient(0), cluster.getClient(0));
+
+      largeLoadSucceedsOnBusyTable(/* keysExist= */ false);
+    }
+  }
+
+  @Test
+  void largeLoadLosesNoConcurrentChangeOfTimeColumn() {
+    createTable("");
+
+    CompletableFuture<JsonNode> largeLoad =
+        CompletableFuture.supplyAsync(
+            () -> database.sendLoad("t", createLargeBody("b"), PARTIAL, "columns:id,status"));
+    int incrementCount = 0;
+    while (!largeLoad.isDone()) {
+      database.executeSql("UPDATE $db.t SET made = date_add(made, INTERVAL 1 DAY) WHERE id = 1");
+      incrementCount++;
+    }
+
+    assertThat(database.executeSql("SELECT datediff(made, '2020-01-01') FROM $db.t WHERE id = 1"))
+        .as("%s", largeLoad.join())
+        .containsExactly("[" + incrementCount + "]");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -226,6 +259,26 @@ class PartialUpdateTest {
         .hasSize(expectedOldRowCount);
   }
 
+  /** The partition has too many rows for a range scan, so the load looks its keys up again. */
+  @ParameterizedTest
+  @CsvSource({"0, Fail", "1, Success", "2, Fail"})
+  void largeLoadOfFewKeysConflictsOnlyWithChangesOfThem(int id, String expectedStatus) {
+    createTable("");
+    setStatusInLargeLoad("b");
+
+    JsonNode reply =
+        database.sendLoadAroundStatement(
+            "INSERT INTO $db.t VALUES (%d, 5, 'a', '2019-01-01')".formatted(id),
+            "t",
+            "0,c\n2,c\n".repeat(LARGE_ROW_COUNT / 2),
+            PARTIAL,
+            "columns:id,status");
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE made = '2019-01-01'"))
+        .containsExactly("[" + id + "]");
+  }
+
   @Test
   void largeUpdateConflictsOnlyWithDeletionsOfItsKeys() {
     createTable("");
@@ -246,6 +299,23 @@ class PartialUpdateTest {
     }
     assertThat(database.executeSql("SELECT count(*) FROM $db.t WHERE kg = 7"))
         .containsExactly("[" + (LARGE_ROW_COUNT - 1) + "]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, LARGE_ROW_COUNT})
+  void loadIntoTemporaryPartitionReadsKeysOfThatPartition(int rowCount) {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, kg INT, status VARCHAR(9) NOT NULL, made DATETIME NOT NULL DEFAULT CURRENT_TIMESTAMP) UNIQUE KEY(id) PARTITION BY RANGE(id) (PARTITION p VALUES LESS THAN ('9')) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    database.executeSql("ALTER TABLE $db.t ADD TEMPORARY PARTITION tp VALUES LESS THAN ('9')");
+    String target = "temporary_partitions:tp";
+    database.loadRows("t", "1,10,a,2020-01-01\n2,10,a,2020-01-01");
+    database.loadRows("t", "1,10,a,2021-01-01", target);
+
+    database.loadRows("t", "1,b\n".repeat(rowCount), PARTIAL, "columns:id,status", target);
+
+    assertThat(database.executeSql("SELECT status, year(made) FROM $db.t TEMPORARY PARTITION (tp)"))
+        .containsExactly("[b, 2021]");
+    database.assertLoadFails("the key is new", "t", "2,11", PARTIAL, "columns:id,kg", target);
   }
 
   @Test
