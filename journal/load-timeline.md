@@ -98,3 +98,6 @@ CPU time in ms a second:
 
 Both had 4,300 to 4,400 time slices a second. So a load costs about the same, and three fifths of the difference is the compilation of more code, which on such a machine
 outlasts a short run. This is one pair, and it did not reproduce the worse p99.
+
+On `hot-table` with 32 cores, 9c5ccad did use a fifth more coordinator CPU per load than the release, at 3% fewer loads. Its profile on the 8-core VM was flat; the only
+large addition was the cache's scans and verification, at 6% of the samples. We left it.

@@ -152,6 +152,17 @@ An 8-core VM shared with other work, 2 queries a second; no refusal and no viola
 
 In both releases the share includes merges of the rowsets that rebalancing clones.
 
+On `customer` with 32 cores (66612e4), three consecutive windows of 50 s after 30 s of warm-up, with no violation:
+
+| Loads a minute | Load p50, p99 | Query p99 | Merged share | Highest count in the last two quarters | Level |
+|---|---|---|---|---|---|
+| 20,000 | 34, 244 | 64 | 1.00 | 137, 138 | Yes |
+| 120,000 | 260, 577 | 118 | 1.08 | 95, 111 | No |
+| 120,000 | 247, 545 | 98 | 1.08 | 91, 102 | Yes |
+
+The measured capacity stayed between 61 and 65, for a true 64. The first row's p99 is from its first seconds; later seconds had 100 to 140. At 120,000 the highest count jumped from about 30
+to about 90 while rebalancing ran. We attribute that to clones, which bring up to 96 rowsets, so whether a short window counts as level depends on when a move falls.
+
 ## The tests' bounds
 
 We tried to restore the bound of 200 rowsets, with a replica curve that ends at 350 instead of 500. The slow partition then held 168. But large loads, which reserve their
