@@ -74,3 +74,13 @@ pending, so `RepairStalled` could not fire (1f8f2ff), and busy partitions never 
 A master that transfers leadership whenever most nodes are silent would pass it round in circles during a real outage of
 the nodes. So the other coordinators probe the nodes that the master calls dead, and it hands over only to one that reaches
 them.
+
+## Moves under an open load
+
+With one replica, rebalancing failed a long `INSERT ... SELECT` in two of three runs: a pin kept new moves from starting, but a move
+that had begun went on. Decommissioning ignored pins altogether.
+
+| Attempt | Result |
+|---|---|
+| Before a replacement, look for undecided transactions among the voters' staged rowsets | The scripted test still failed. A node lists a rowset only once its last chunk has staged it. |
+| The pin names the replicas that have the load's rows, and leaves with the first chunk | Kept. A replacement waits only if it would cost such a load its majority. Later loads write to the new replica too, so they cannot starve it. |

@@ -1,6 +1,7 @@
 package io.yardmaster.cluster;
 
 import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.cluster.proto.ThrottleRequest;
 import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.metadata.proto.Abort;
@@ -9,7 +10,6 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,9 +50,10 @@ public interface MasterClient {
       ThrottleRequest request, Duration timeout);
 
   /**
-   * Keeps rebalancing off the partitions for a few seconds. Not acknowledged: callers repeat it.
+   * Keeps the replicas of an open load from moving for a few seconds. Not acknowledged: callers
+   * repeat it.
    */
-  void pinReplicas(Collection<Long> partitionIds, Duration timeout);
+  void pinReplicas(ReplicaPins pins, Duration timeout);
 
   CompletableFuture<Void> executeAdminRequest(AdminRequest request);
 }

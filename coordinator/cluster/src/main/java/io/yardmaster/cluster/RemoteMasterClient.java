@@ -20,7 +20,6 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -137,8 +136,7 @@ public final class RemoteMasterClient implements MasterClient {
   }
 
   @Override
-  public void pinReplicas(Collection<Long> partitionIds, Duration timeout) {
-    ReplicaPins pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds).build();
+  public void pinReplicas(ReplicaPins pins, Duration timeout) {
     channel.call(MasterMethods.PIN_REPLICAS, pins, timeout, timeout);
   }
 

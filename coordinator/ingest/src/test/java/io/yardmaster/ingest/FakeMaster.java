@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.cluster.proto.ThrottleRequest;
 import io.yardmaster.cluster.proto.ThrottleStatus;
 import io.yardmaster.common.ErrorCode;
@@ -41,7 +42,6 @@ import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Literal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -251,8 +251,8 @@ final class FakeMaster implements MasterClient, MetadataView {
   }
 
   @Override
-  public void pinReplicas(Collection<Long> partitionIds, Duration timeout) {
-    pinnedPartitionIds.addAll(partitionIds);
+  public void pinReplicas(ReplicaPins pins, Duration timeout) {
+    pinnedPartitionIds.addAll(pins.getPartitionIdsList());
   }
 
   @Override

@@ -142,7 +142,7 @@ final class ActiveMaster {
   }
 
   void pinReplicas(ReplicaPins request, CompletableFuture<ReplicaPins> reply) {
-    request.getPartitionIdsList().forEach(repairs::pinReplicas);
+    repairs.pinReplicas(request);
     reply.complete(ReplicaPins.getDefaultInstance());
   }
 

@@ -11,6 +11,9 @@ public enum Feature {
   /** The reply to a forwarded load has the time of each phase. */
   LOAD_PHASE_TIMES(2),
 
+  /** A streaming load tells the master which replicas have its rows. */
+  WRITTEN_REPLICA_PINS(2),
+
   /** A forwarded load says whether more loads of its table are arriving. */
   CONCURRENT_ARRIVALS(2),
 

@@ -2,10 +2,12 @@ package io.yardmaster.ingest.transaction;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.TabletWrite.ReplicaWrite;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.StagedAcknowledgments;
@@ -103,6 +105,9 @@ final class ReplicaWriter {
     chunkCount++;
     chunkWritten = new CompletableFuture<>();
     sendChunk(chunk, _ -> last);
+    if (chunkCount == 1 && !last) {
+      pinReplicas();
+    }
     handleProgress(/* replicaFailed= */ true);
     return chunkWritten;
   }
@@ -217,8 +222,15 @@ final class ReplicaWriter {
                 tabletsByPartition,
                 partition -> !partition.values().stream().allMatch(TabletWrite::survivesMove))
             .keySet();
-    if (!partitionIds.isEmpty()) {
-      context.cluster().master().pinReplicas(partitionIds, PIN_INTERVAL);
+    ReplicaPins.Builder pins = ReplicaPins.newBuilder().addAllPartitionIds(partitionIds);
+    if (context.getImage().supports(Feature.WRITTEN_REPLICA_PINS)) {
+      tablets.stream()
+          .flatMap(tablet -> tablet.getReplicas().stream())
+          .filter(replica -> replica.failure == null)
+          .forEach(replica -> pins.addWrittenReplicaIds(replica.replicaId));
+    }
+    if (pins.getPartitionIdsCount() + pins.getWrittenReplicaIdsCount() > 0) {
+      context.cluster().master().pinReplicas(pins.build(), PIN_INTERVAL);
     }
   }
 

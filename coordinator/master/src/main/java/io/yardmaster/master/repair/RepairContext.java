@@ -12,4 +12,5 @@ record RepairContext(
     ReplicaPlacer placer,
     NodeCommands nodeCommands,
     CloneLimiter cloneLimiter,
-    DivergenceTracker divergence) {}
+    DivergenceTracker divergence,
+    PinRegistry pins) {}

@@ -50,6 +50,7 @@ record RepairPlanner(
     long targetVersion,
     List<Replica> divergedReplicas,
     List<UnfinishedWrite> unfinishedWrites,
+    PinRegistry pins,
     NodeView nodes) {
   /** The planner's view of the nodes. */
   interface NodeView {
@@ -280,7 +281,11 @@ record RepairPlanner(
                 write ->
                     observation.hasRowset(replaced, write)
                         && !observation.hasRowset(replica, write));
-    return Optional.of(losesCopy ? new RetryLater() : new Promote(replica, replaced.id()));
+    int majority = partition.layout().getMajority(observation.bucket());
+    boolean failsLoad =
+        nodes.isAlive(replaced.nodeId()) && pins.needsVoter(replaced, replica, voters, majority);
+    return Optional.of(
+        losesCopy || failsLoad ? new RetryLater() : new Promote(replica, replaced.id()));
   }
 
   private Optional<RepairStep> findClone(Replica replica) {

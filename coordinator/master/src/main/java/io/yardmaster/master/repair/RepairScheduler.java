@@ -1,11 +1,10 @@
 package io.yardmaster.master.repair;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.yardmaster.cluster.proto.RepairStatus;
+import io.yardmaster.cluster.proto.ReplicaPins;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
@@ -42,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class RepairScheduler {
   private static final Logger logger = LoggerFactory.getLogger(RepairScheduler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration PIN_DURATION = Duration.ofSeconds(4);
   private static final int TABLETS_PER_TASK = 256;
 
   private enum Priority {
@@ -69,7 +67,6 @@ public final class RepairScheduler {
   private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
 
-  private final Multiset<Long> pinnedPartitionIds = HashMultiset.create();
   private int runningMoveCount;
   private int underReplicatedCount;
   private int degradedTabletCount;
@@ -84,7 +81,8 @@ public final class RepairScheduler {
             placer,
             nodeCommands,
             new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
-            new DivergenceTracker(term));
+            new DivergenceTracker(term),
+            new PinRegistry(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
     voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);
@@ -153,14 +151,9 @@ public final class RepairScheduler {
     return context.divergence().hasDivergedReplica(partitionId);
   }
 
-  /**
-   * Starts no rebalancing move in the partition for a few seconds. A new replica lacks the rows
-   * that an open transaction has written, so one move too many would cost that transaction its
-   * majority.
-   */
-  public void pinReplicas(long partitionId) {
-    pinnedPartitionIds.add(partitionId);
-    term.schedule(PIN_DURATION, () -> pinnedPartitionIds.remove(partitionId));
+  /** For a few seconds, starts no move in the partitions, and keeps the load's majorities. */
+  public void pinReplicas(ReplicaPins request) {
+    context.pins().addPins(request);
   }
 
   public RepairStatus getStatus() {
@@ -221,7 +214,7 @@ public final class RepairScheduler {
             TabletKey key = queue.removeFirst();
             if (!runningRepairs.containsKey(key) && requestedTablets.remove(key)) {
               Move move = interruptedMoves.remove(key);
-              startRepair(key, pinnedPartitionIds.contains(key.partitionId()) ? null : move);
+              startRepair(key, context.pins().isPinned(key.partitionId()) ? null : move);
             }
           }
         });
@@ -230,7 +223,7 @@ public final class RepairScheduler {
         && !queuedMoves.isEmpty()) {
       Move move = queuedMoves.remove();
       if (!runningRepairs.containsKey(move.tablet())
-          && !pinnedPartitionIds.contains(move.tablet().partitionId())) {
+          && !context.pins().isPinned(move.tablet().partitionId())) {
         startRepair(move.tablet(), move);
       }
     }

@@ -204,6 +204,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             UnfinishedWrite.streamInPartition(term.getImage(), partition)
                 .filter(write -> write.includesBucket(key.bucket()))
                 .toList(),
+            context.pins(),
             this);
     RepairStep step = strategy.apply(planner);
     logger.debug("tabletId={}: {}", tablet.id(), step);

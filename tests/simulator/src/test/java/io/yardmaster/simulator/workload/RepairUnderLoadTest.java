@@ -2,8 +2,19 @@ package io.yardmaster.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.engine.vector.BatchBuilder;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.StreamingTransaction;
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class RepairUnderLoadTest extends ScriptedFixture {
@@ -40,6 +51,35 @@ class RepairUnderLoadTest extends ScriptedFixture {
     assertLoadBecomesVisible();
     assertThat(listVoterHosts())
         .containsExactlyInAnyOrder(voters.get(1), voters.get(2), replacement);
+  }
+
+  @Test
+  void streamingLoadSurvivesDecommissioningOfAllItsNodes() {
+    TransactionContext context = getServices().loads().getTransactionContext();
+    WriteSchema schema =
+        WriteSchema.ofAllColumns(cluster.getCommittedImage().getTableOf(getPartition()));
+    StreamingTransaction transaction =
+        new StreamingTransaction(context, schema, CommitOptions.UNCONDITIONAL);
+    LongSupplier deadline = () -> context.createDeadline(STEP);
+    BatchBuilder rows = new BatchBuilder(Tables.TYPES);
+    rows.appendValues(0L, 0L, 0L);
+    RowBuffer buffer = new RowBuffer(schema);
+    buffer.appendRows(getPartition().id(), rows.build());
+    var _ = getResult(transaction.getPreviousWrite());
+    transaction.writeRows(buffer.takeRows(), deadline);
+
+    List<NodeHost> replacements = List.of(addNode(), addNode(), addNode());
+    voters.forEach(this::decommissionNode);
+    scheduler.runFor(SETTLE_TIME);
+    LoadResult result =
+        getResult(
+            transaction.commit(
+                buffer.takeRows(), LoadLabel.newBuilder().setLabel("long").build(), deadline));
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(result.state()).isEqualTo(TransactionState.VISIBLE);
+    assertThat(listVoterHosts()).containsExactlyInAnyOrderElementsOf(replacements);
+    assertThat(countVisibleRows()).containsExactly(2, 2, 2);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package io.yardmaster.master.repair;
+
+import io.yardmaster.cluster.proto.ReplicaPins;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Replica;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * What the open streaming loads have reported in the last seconds. A new replica lacks the rows
+ * that they have written, and nodes do not list an open rowset.
+ */
+final class PinRegistry {
+  private static final Duration PIN_DURATION = Duration.ofSeconds(4);
+
+  private record Pin(LongSet partitionIds, LongSet writtenReplicaIds) {
+    boolean isWritten(Replica replica) {
+      return writtenReplicaIds.contains(replica.id());
+    }
+  }
+
+  private final Term term;
+  private final Queue<Pin> pins = new ArrayDeque<>();
+
+  PinRegistry(Term term) {
+    this.term = term;
+  }
+
+  void addPins(ReplicaPins request) {
+    pins.add(
+        new Pin(
+            new LongOpenHashSet(request.getPartitionIdsList()),
+            new LongOpenHashSet(request.getWrittenReplicaIdsList())));
+    term.schedule(PIN_DURATION, pins::remove);
+  }
+
+  boolean isPinned(long partitionId) {
+    return pins.stream().anyMatch(pin -> pin.partitionIds().contains(partitionId));
+  }
+
+  /** Returns whether a load would lose its majority if {@code promoted} replaced {@code voter}. */
+  boolean needsVoter(Replica voter, Replica promoted, List<Replica> voters, int majority) {
+    return pins.stream()
+        .filter(pin -> pin.isWritten(voter) && !pin.isWritten(promoted))
+        .anyMatch(pin -> voters.stream().filter(pin::isWritten).count() == majority);
+  }
+}
