@@ -32,7 +32,7 @@ class LargeQueryTest {
     try (TestCluster cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
-            .setNodeCount(1)
+            .setNodeCount(2)
             .useProductionJvmOptions()
             .addCoordinatorJvmOption("-Xmx1g")
             .start()) {
