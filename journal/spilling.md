@@ -54,4 +54,4 @@ partitions, up to three levels deep, and the engine joins each pair. Measuring t
 
 [The manual](../docs/compatibility.md#time-at-ten-times-the-input) has the run with all of these. Its ratios are 4 to 15 for ten times the
 rows; the load average varied between 25 and 50, so they show only that nothing is quadratic. With two nodes and one replica,
-rebalancing twice aborted the load of the test data (`they were replaced during the load`), so the timing tests use one node.
+rebalancing twice aborted the load of the test data (`they were replaced during the load`), so these times are for one node. [That is fixed](repair-loop.md#moves-under-an-open-load).
