@@ -78,7 +78,7 @@ their builds too. An unavailable replica causes no backoff, and a repeated build
 
 On `customer` (671aea3, default node heaps), loads resumed with the election and **panels recovered after 35 s**, of which the restart took 7. The nodes scanned 0.9 billion rows
 in 264 s of fragments, about a quarter above the roofline, and no build failed. That build also had the preferred replica, range pruning and
-[paced scans](heavy-neighbors.md), as did the last small run, so the gains are not known apart. This change's own effect shows in the rows that new plans missed: 85 million instead of 1 billion.
+[paced scans](../docs/limits.md#large-scans-beside-loads), as did the last small run, so the gains are not known apart. This change's own effect shows in the rows that new plans missed: 85 million instead of 1 billion.
 
 Loads were still slowed: for 24 s their p50 was 110 to 290 ms, against 20. The compilers used 8 cores at first and the cache's threads up to 2.8, and neither is paced.
 The pacer's target was 78 ms meanwhile, against 26 afterwards, so it allowed 16 fragments or more on each coordinator.
