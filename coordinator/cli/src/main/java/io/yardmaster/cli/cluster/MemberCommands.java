@@ -18,7 +18,13 @@ final class MemberCommands {
           "-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError",
           "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
   private static final List<String> COORDINATOR_OPTIONS =
-      List.of("-Xmx2g", "-XX:MaxGCPauseMillis=20");
+      List.of(
+          "-Xmx2g",
+          "-XX:MaxGCPauseMillis=20",
+          // The intrinsics of String.indexOf have no safepoint, so a long search would stop all
+          // threads.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:DisableIntrinsic=_indexOfIL,_indexOfIU,_indexOfIUL");
   private static final List<String> NODE_OPTIONS =
       List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx1g", "-XX:-UsePerfData");
 
