@@ -21,7 +21,7 @@ public final class SnapshotFiles {
   public static void writeSnapshot(Path directory, MetadataImage image, KeyValueStore store)
       throws IOException {
     try (OutputStream output =
-        new BufferedOutputStream(Files.newOutputStream(directory.resolve(IMAGE_FILE)))) {
+        new BufferedOutputStream(new SyncingOutputStream(directory.resolve(IMAGE_FILE)))) {
       ImageEncoder.writeImage(image, output);
     }
     store.saveCheckpoint(directory.resolve(HISTORY_DIRECTORY));
