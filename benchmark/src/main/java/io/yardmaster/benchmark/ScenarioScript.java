@@ -57,6 +57,9 @@ final class ScenarioScript {
     this.options = options;
     this.deployment = deployment;
     faultsInjected = scenario == Scenario.EXTERNAL_FAULTS;
+    if (scenario == Scenario.BULK_LOAD) {
+      var _ = driver.prepareBulkLoad();
+    }
   }
 
   /** Returns when the run is over. A scenario's event lasts for the middle third of the run. */

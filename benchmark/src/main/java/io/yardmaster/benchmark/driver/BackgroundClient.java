@@ -25,7 +25,9 @@ record BackgroundClient(
     switch (job) {
       case BACKFILL -> repeatRequest(job, this::sendBackfill);
       case BULK_LOAD -> {
-        BulkLoader loader = new BulkLoader(driver.getCoordinators(), driver.getDatabase(), random);
+        BulkLoader loader =
+            new BulkLoader(
+                driver.getCoordinators(), driver.getDatabase(), driver.prepareBulkLoad());
         repeatRequest(
             job,
             () -> {

@@ -1,7 +1,5 @@
 package io.yardmaster.benchmark.driver;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.yardmaster.benchmark.workload.BodyFormat;
 import io.yardmaster.benchmark.workload.KeyModel;
@@ -23,20 +21,23 @@ final class BulkLoader {
 
   private final List<CoordinatorClient> coordinators;
   private final String database;
-  private final String body;
+  private final byte[] body;
   private final long parcelsPerLoad;
   private int loadCount;
 
-  BulkLoader(List<CoordinatorClient> coordinators, String database, RandomGenerator random) {
+  BulkLoader(List<CoordinatorClient> coordinators, String database, Load load) {
     this.coordinators = coordinators;
     this.database = database;
-    Load load =
-        new LoadGenerator(new Warehouse(List.of(TABLE))).generateBackfill(random, TABLE, ROW_COUNT);
-    body = new String(load.body(), UTF_8);
+    body = load.body();
     RowList rows = load.changes().added();
     parcelsPerLoad =
         IntStream.range(0, rows.size()).mapToLong(index -> rows.get(index).parcelCount()).sum();
     coordinators.getFirst().executeSql(TABLE.formatCreateStatement(database));
+  }
+
+  static Load generateLoad(RandomGenerator random) {
+    return new LoadGenerator(new Warehouse(List.of(TABLE)))
+        .generateBackfill(random, TABLE, ROW_COUNT);
   }
 
   void sendLoad() {

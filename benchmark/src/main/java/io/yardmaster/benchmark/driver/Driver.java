@@ -1,5 +1,6 @@
 package io.yardmaster.benchmark.driver;
 
+import com.google.common.base.Suppliers;
 import io.yardmaster.benchmark.workload.Load;
 import io.yardmaster.benchmark.workload.LoadGenerator;
 import io.yardmaster.benchmark.workload.QueryGenerator;
@@ -57,6 +58,7 @@ public final class Driver implements AutoCloseable {
   private final LoadSender loadSender;
   private final QuerySender querySender;
   private final Set<Table> auditedTables;
+  private final Supplier<Load> bulkLoad;
   private volatile long preloadEndNanos = Long.MAX_VALUE;
 
   public Driver(
@@ -76,6 +78,7 @@ public final class Driver implements AutoCloseable {
     this.security = security;
     trafficClients = security.createClients(this.coordinators, database);
     seeds = new SplittableRandom(seed);
+    bulkLoad = Suppliers.memoize(() -> BulkLoader.generateLoad(new SplittableRandom(seed)));
     loadGenerator = new LoadGenerator(warehouse, this::getSecondsSincePreload);
     auditedTables = new LinkedHashSet<>(warehouse.getTables());
     loadSender =
@@ -152,6 +155,13 @@ public final class Driver implements AutoCloseable {
     executeLoad(
         loadGenerator.generateLoadOfToday(
             seeds.split(), warehouse.getTables().getFirst(), rowCount));
+  }
+
+  /**
+   * Generates the body on the first call, which can stall the driver and so precedes the traffic.
+   */
+  public Load prepareBulkLoad() {
+    return bulkLoad.get();
   }
 
   public Traffic startTraffic(TrafficShape shape) {
