@@ -93,6 +93,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [What each query optimization gains by itself](query-optimizations.md)
 - [Query shapes that the benchmark lacked](query-shapes.md)
 - [One owner for memory, queues and CPU time](admission.md)
+- [Loads and dashboards beside heavy neighbors](heavy-neighbors.md)
 
 ## Testing
 

@@ -89,6 +89,7 @@ Point queries take no permit, yet waited as long as panels, while the nodes were
 - Panels wait behind the readers in `small_queries`, and point queries wait behind panels for the driver's connections.
 
 The cache's hit rate beside the analysts was 1.0, so that run does not show the effect of heavy scans.
+[heavy-neighbors.md](heavy-neighbors.md) continues from here, and replaces the yield.
 
 ## Wrong guesses
 
@@ -102,5 +103,5 @@ The cache's hit rate beside the analysts was 1.0, so that run does not show the 
 
 ## Outside the tree
 
-HTTP headers (up to 32 KiB for each connection), the plan cache, and one round of replica reports for each `SHOW TABLETS` come out of
-the remaining quarter of the heap. A linear function yields only after a whole batch.
+HTTP headers (up to 32 KiB for each connection) come out of the remaining quarter of the heap. So did the plan cache and the replica reports of
+`SHOW TABLETS` at first. A linear function yields only after a whole batch.
