@@ -99,6 +99,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 - [Checking real answers under concurrent loads](history-checker.md)
 - [The performance of release 0.1.0](performance-0.1.0.md)
+- [Alternating runs against release 0.1.0](release-comparison.md)
 - [A benchmark with a day's rows](large-data-benchmark.md)
 - [Checking SQL against other systems](sql-tests.md)
 - [A deterministic simulator](simulator.md)
