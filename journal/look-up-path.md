@@ -118,6 +118,9 @@ with three nodes and one coordinator, so that they shared the 8-core VM's other 
 | Queries that never repeat; 200 (f1564cf) | Not comparable | 1.12, 1.07, 1.12 | 0.02 in both |
 | The usual mix on small data; 200 (f1564cf) | Not comparable | 1.24, 1.13, 1.09, while the nodes took 0.86, 0.68, 0.51 | 0.79 to 0.94, against 0.28 to 0.35 |
 
+One later pair on 32 cores (0970b79) had 50,500 Zipf look-ups a second against the release's 49,800; neither reached the offered 60,000. With 35,000 uniform
+ones offered, it achieved **32,200 against 34,800**, at 15% more coordinator CPU for each. At 3,000 a second on the small cluster, that ratio was 0.97 and 1.14.
+
 What remains is spread out. The largest new parts of a look-up are the bounds on expression costs and the console's counters, at about 1% each.
 
 Queries that never repeat had a p50 of 5.4, 7.0 and 5.8 ms, against 5.0, 6.4 and 5.5, and a p99 of 26, 44 and 31 against 24, 28 and 22. So they are still
