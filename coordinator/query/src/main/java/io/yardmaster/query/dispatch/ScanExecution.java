@@ -40,7 +40,6 @@ final class ScanExecution {
   private final long pacingDeadlineNanos;
   private List<Attempt> rootAttempts = List.of();
   private int startedRootCount;
-  private boolean isSplit;
   private int answeredRootCount;
 
   /** The highest latency among the first half of the answers: the median, unless they are paced. */
@@ -61,10 +60,9 @@ final class ScanExecution {
   }
 
   void start() {
-
     List<NodeScan> scans = assignTablets(TabletScan.listTablets(stage.partitions()), LongSet.of());
     rootAttempts = createAttempts(services.splitter().splitScans(scans, group), null, LongSet.of());
-    isSplit = rootAttempts.size() > scans.size();
+    output.setFragmentsPerNode(Math.ceilDiv(rootAttempts.size(), Math.max(1, scans.size())));
     startRoots();
     group.startChecks(this::hedgeStragglers);
     finishIfAnswered();
@@ -190,7 +188,7 @@ final class ScanExecution {
         if (replacements.isEmpty()) {
           retry();
         }
-      } else if (failure.getCode() == ErrorCode.MEMORY_LIMIT && isSplit) {
+      } else if (failure.getCode() == ErrorCode.MEMORY_LIMIT && output.getFragmentsPerNode() > 1) {
         // Each fragment has its own hash tables, so the stage starts again with one per node.
         group.getContext().failures().recordExhaustedMemory();
         group.fail(

@@ -34,6 +34,7 @@ public final class StageOutput implements AutoCloseable {
   private boolean hasAllStreams;
   private boolean hasPausedStream;
   private volatile long incomingBytes;
+  private volatile int fragmentsPerNode = 1;
 
   StageOutput(FragmentGroup group) {
     this.group = group;
@@ -59,6 +60,11 @@ public final class StageOutput implements AutoCloseable {
     return incomingBytes;
   }
 
+  /** Returns the average, rounded up. It is final once a fetch has completed. */
+  public int getFragmentsPerNode() {
+    return fragmentsPerNode;
+  }
+
   /** Returns the operator statistics of each finished fragment. */
   public List<FragmentStatistics> getStatistics() {
     return List.copyOf(statistics);
@@ -68,6 +74,10 @@ public final class StageOutput implements AutoCloseable {
   @Override
   public void close() {
     group.execute(group::close);
+  }
+
+  void setFragmentsPerNode(int count) {
+    fragmentsPerNode = count;
   }
 
   void addStream(RemoteFragment fragment, Page firstPage) {

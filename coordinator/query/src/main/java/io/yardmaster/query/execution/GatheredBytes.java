@@ -5,6 +5,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.protocol.DataType;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,8 @@ final class GatheredBytes {
     addBytes(byteCount / CACHED_BYTES_PER_SCANNED_BYTE);
   }
 
-  /** Returns the rows of {@code scan}, and counts each batch. */
-  Operator countBatches(Operator scan) {
+  /** Returns the rows of {@code scan}, and counts one of the {@code copyCount} copies of each. */
+  Operator countBatches(Operator scan, IntSupplier copyCount) {
     return new Operator() {
       @Override
       public List<DataType> getTypes() {
@@ -36,7 +37,7 @@ final class GatheredBytes {
       public @Nullable Batch readBatch() {
         Batch batch = scan.readBatch();
         if (batch != null) {
-          addBytes(BatchCodec.getEncodedSize(batch));
+          addBytes(BatchCodec.getEncodedSize(batch) / copyCount.getAsInt());
         }
         return batch;
       }

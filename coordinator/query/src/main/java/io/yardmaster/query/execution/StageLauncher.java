@@ -114,10 +114,9 @@ final class StageLauncher {
   }
 
   private Operator scanStage(FragmentTemplate template, GatheredBytes bytes) {
-    return bytes.countBatches(
-        isPreview(template)
-            ? openInGrowingSteps(template)
-            : startProfiled(template, template.createStage(Output.getDefaultInstance())));
+    return isPreview(template)
+        ? openInGrowingSteps(template, bytes)
+        : startProfiled(template, template.createStage(Output.getDefaultInstance()), bytes);
   }
 
   private static boolean isUnorderedLimit(PhysicalPlan node) {
@@ -137,7 +136,7 @@ final class StageLauncher {
     return new CachedStage.Caller() {
       @Override
       public Operator scanPartitions(List<PartitionScan> partitions) {
-        return bytes.countBatches(startProfiled(template, template.createScanStage(partitions)));
+        return startProfiled(template, template.createScanStage(partitions), bytes);
       }
 
       @Override
@@ -154,7 +153,7 @@ final class StageLauncher {
   }
 
   /** A preview of a table, with LIMIT and no ORDER BY, mostly needs only the first partition. */
-  private Operator openInGrowingSteps(FragmentTemplate template) {
+  private Operator openInGrowingSteps(FragmentTemplate template, GatheredBytes bytes) {
     List<PartitionScan> partitions = template.getPartitions();
     List<Operator> steps = new ArrayList<>();
     for (int start = 0; start < partitions.size(); start = start * LIMIT_STEP_GROWTH + 1) {
@@ -162,14 +161,19 @@ final class StageLauncher {
       Stage stage = template.createScanStage(partitions.subList(start, end));
       steps.add(
           new GatherOperator(
-              template.getTypes(), () -> startProfiled(template, stage), retryPolicy));
+              template.getTypes(), () -> startProfiled(template, stage, bytes), retryPolicy));
     }
     return new UnionAllOperator(template.getTypes(), steps);
   }
 
-  private Operator startProfiled(FragmentTemplate template, Stage stage) {
+  private Operator startProfiled(FragmentTemplate template, Stage stage, GatheredBytes bytes) {
     StageOutput output = resources.startStage(stage);
     profile.addStage(template.getPhysicalNodes(), output);
-    return resources.createReader(output, template.getTypes());
+    // The fragments of one node repeat its groups, which is no reason for a shuffle.
+    boolean hasGroups =
+        template.getRoot() instanceof PhysicalPlan.Operation(LogicalPlan.Aggregate _, _);
+    return bytes.countBatches(
+        resources.createReader(output, template.getTypes()),
+        hasGroups ? output::getFragmentsPerNode : () -> 1);
   }
 }

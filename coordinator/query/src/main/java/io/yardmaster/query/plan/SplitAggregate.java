@@ -14,6 +14,7 @@ import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
             isNodeCall(call)
                 || (isPercentile(call)
                     && aggregate.input() instanceof LogicalPlan.Project project
-                    && isExactNumber(project.expressions().get(call.arguments().getFirst()))));
+                    && hasCountableValues(call, project)));
   }
 
   /** Splits an aggregate whose calls are all supported by nodes, or are percentiles. */
@@ -127,9 +128,15 @@ public record SplitAggregate(Aggregate partial, Aggregate merge) {
         && (call.kind() == Kind.PERCENTILE || call.kind() == Kind.APPROXIMATE_PERCENTILE);
   }
 
-  private static boolean isExactNumber(Expr value) {
+  /** A digest is faster than counting values that are mostly distinct, as wide ones can be. */
+  private static boolean hasCountableValues(AggregateCall call, LogicalPlan.Project input) {
+    Predicate<DataType> isCountable =
+        call.kind() == Kind.PERCENTILE
+            ? type -> !Types.isFloatingPoint(type)
+            : type -> Types.isInteger(type) && !type.equals(Types.BIGINT);
     return !Expressions.containsNode(
-        value, node -> node instanceof Expr.ColumnReference && Types.isFloatingPoint(node.type()));
+        input.expressions().get(call.arguments().getFirst()),
+        node -> node instanceof Expr.ColumnReference && !isCountable.test(node.type()));
   }
 
   private static boolean isDuplicateSensitiveDistinct(AggregateCall call) {

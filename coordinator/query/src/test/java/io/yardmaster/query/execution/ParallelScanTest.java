@@ -12,6 +12,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Plan;
 import io.yardmaster.query.QueryResult;
+import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
 import io.yardmaster.query.testing.TestWarehouse;
@@ -65,6 +66,21 @@ class ParallelScanTest {
     fixture.awaitRows(first);
     fixture.runQuery(plan);
     assertThat(fixture.nodes.takeExecuteRequests()).hasSize(4);
+  }
+
+  @Test
+  void repeatedGroupsOfASplitScanCauseNoShuffle() {
+    ExecutorFixture limited =
+        new ExecutorFixture(
+            warehouse,
+            Settings.DEFAULTS
+                .with(AdmissionSettings.RESULT_CACHE_BYTES, "0")
+                .with(QuerySettings.MAX_GATHER_BYTES, "2000"));
+    warehouse.setRowCountStatistics(4_000_000);
+
+    limited.runQuery(plan);
+
+    assertThat(limited.getCount("yardmaster.query.restarts")).isZero();
   }
 
   @Test
