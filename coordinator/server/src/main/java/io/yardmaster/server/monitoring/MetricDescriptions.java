@@ -16,6 +16,8 @@ final class MetricDescriptions implements MeterFilter {
   private static @Nullable String findDescription(Meter.Id id) {
     return switch (id.getName()) {
       case "process.resident.memory" -> "Resident set size of the process";
+      case "yardmaster.admission.target.latency.seconds" ->
+          "Publish latency above which large scans are slowed";
       case "yardmaster.admission.used" -> "Bytes, permits or connections in use, by resource";
       case "yardmaster.admission.limit" -> "The most bytes, permits or connections, by resource";
       case "yardmaster.admission.waiting" -> "Requests in the queue, by resource";
@@ -48,6 +50,8 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.planner.cache_hits" -> "Queries that used a cached plan";
       case "yardmaster.planner.cache_misses" -> "Queries that found no valid cached plan";
       case "yardmaster.query.fragments" -> "Fragments sent to storage nodes";
+      case "yardmaster.query.fragment.seconds" -> "Time that storage nodes spent in fragments";
+      case "yardmaster.query.scan.rows" -> "Rows that storage nodes scanned";
       case "yardmaster.query.scan.retries" -> "Scans sent to other replicas after a failure";
       case "yardmaster.query.scan.hedges" -> "Scans sent to other replicas because they were slow";
       case "yardmaster.query.restarts" ->
@@ -57,6 +61,11 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.query.result_cache.shared" -> "Waits for a build that another query started";
       case "yardmaster.query.result_cache.builds" ->
           "Builds of cache entries: scanned, copied from a peer, or failed";
+      case "yardmaster.query.result_cache.build_rows" ->
+          "Rows that builds scanned on storage nodes, and merged here";
+      case "yardmaster.query.result_cache.build_time" -> "Time of the builds of cache entries";
+      case "yardmaster.query.result_cache.missed_rows" ->
+          "Rows of the partitions that queries missed, by cause";
       case "yardmaster.query.result_cache.advances" ->
           "Cache entries that advanced to a later version, or were dropped instead";
       case "yardmaster.query.result_cache.evictions" -> "Cache entries evicted for lack of memory";
