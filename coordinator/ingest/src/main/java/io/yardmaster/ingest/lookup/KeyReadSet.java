@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyReadSet implements ReadSet {
   /** A range scan returns about this many rows in the time of one key's lookup. */
-  private static final long SCANNED_ROWS_PER_LOOKUP = 16;
+  private static final long SCANNED_ROWS_PER_LOOKUP = 256;
 
   private final KeyLookup lookup;
   private final NewKeyRule rule;
