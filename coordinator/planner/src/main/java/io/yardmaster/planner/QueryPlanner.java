@@ -2,6 +2,7 @@ package io.yardmaster.planner;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
@@ -19,6 +20,9 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,8 @@ public final class QueryPlanner {
   private final boolean isCacheEnabled;
   private final Counter cacheHits;
   private final Counter cacheMisses;
+  private final Map<PlanCache.TextKey, CompletableFuture<PlanCache.TextKey>> runningMisses =
+      new ConcurrentHashMap<>();
 
   public QueryPlanner(SqlTextParser parser, long cacheBytes, MeterRegistry metrics) {
     this.parser = parser;
@@ -111,18 +117,42 @@ public final class QueryPlanner {
     SqlText.Normalized normalized = text.normalize();
     StatementArguments arguments = StatementArguments.of(normalized, parameters);
     var key = new PlanCache.TextKey(context.getCurrentDatabase(), normalized.segments());
+    QueryPlan plan = findCachedPlan(key, arguments, context);
+    if (plan != null) {
+      return plan;
+    }
+    // Concurrent misses of one text wait once for the first, whose template they can usually use.
+    CompletableFuture<PlanCache.TextKey> ownMiss = new CompletableFuture<>();
+    CompletableFuture<PlanCache.TextKey> firstMiss = runningMisses.putIfAbsent(key, ownMiss);
+    try {
+      if (firstMiss != null) {
+        RequestControl.findCurrent()
+            .ifPresentOrElse(control -> control.awaitResult(firstMiss), firstMiss::join);
+      }
+      plan = findCachedPlan(key, arguments, context);
+      if (plan != null) {
+        return plan;
+      }
+      cacheMisses.increment();
+      PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
+      if (template.isReusable()) {
+        cache.putTemplate(key, arguments.values(), template);
+      }
+      return template.instantiate(context.getTimeZone());
+    } finally {
+      runningMisses.remove(key, ownMiss);
+      ownMiss.complete(key);
+    }
+  }
+
+  private @Nullable QueryPlan findCachedPlan(
+      PlanCache.TextKey key, StatementArguments arguments, PlanningContext context) {
     PlanTemplate cached = cache.findTemplate(key, arguments.values());
     QueryPlan plan = cached == null ? null : cached.tryInstantiate(arguments.values(), context);
     if (plan != null) {
       cacheHits.increment();
-      return plan;
     }
-    cacheMisses.increment();
-    PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
-    if (template.isReusable()) {
-      cache.putTemplate(key, arguments.values(), template);
-    }
-    return template.instantiate(context.getTimeZone());
+    return plan;
   }
 
   private PlanTemplate createTemplate(

@@ -36,6 +36,7 @@ final class FakeSession implements PlanningContext {
   final Set<String> deniedRelations = new HashSet<>();
   String database = "freight";
   String user = "analyst";
+  Runnable beforeViewParsing = () -> {};
   ZoneId timeZone = ZoneId.of("+02:00");
   Instant startTime = Instant.parse("2024-02-29T23:30:15.123456Z");
 
@@ -159,6 +160,11 @@ final class FakeSession implements PlanningContext {
   @Override
   public Object getVariable(SqlExpression.Variable variable) {
     return variables.get(variable.name());
+  }
+
+  @Override
+  public void reserveViewMemory(int tokenCount) {
+    beforeViewParsing.run();
   }
 
   @Override

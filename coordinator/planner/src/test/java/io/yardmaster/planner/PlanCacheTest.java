@@ -1,5 +1,6 @@
 package io.yardmaster.planner;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import io.yardmaster.planner.plan.QueryPlan;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +182,44 @@ class PlanCacheTest {
     }
 
     assertThat(small.getCacheHitCount()).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1", "100000, 0"})
+  void countsStringsOfAViewTowardsItsSize(int length, int expectedHitCount) {
+    PlannerFixture small = new PlannerFixture(/* cacheBytes= */ 100_000);
+    small.session.createView(
+        "freight.v", "select id from events where status = '%s'".formatted("x".repeat(length)));
+
+    small.planQuery("select * from v");
+    small.planQuery("select * from v");
+
+    assertThat(small.getCacheHitCount()).isEqualTo(expectedHitCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void sharesOnePlanBetweenConcurrentMisses(boolean firstMissFails, int expectedHitCount)
+      throws Exception {
+    session.createView("freight.v", "select id from events");
+    FutureTask<QueryPlan> firstMiss =
+        new FutureTask<>(() -> fixture.planQuery("select * from v where id = 1"));
+    String secondSql = "select * from v where id = 2";
+    FutureTask<QueryPlan> secondMiss = new FutureTask<>(() -> fixture.planQuery(secondSql));
+    session.beforeViewParsing =
+        () -> {
+          session.beforeViewParsing = () -> {};
+          Thread thread = Thread.ofPlatform().daemon().start(secondMiss);
+          while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          checkState(!firstMissFails);
+        };
+
+    firstMiss.run();
+
+    assertThat(secondMiss.get()).isEqualTo(fixture.planWithoutCache(secondSql));
+    assertThat(fixture.getCacheHitCount()).isEqualTo(expectedHitCount);
   }
 
   private void assertSameAsUncached(String sql, Object... parameters) {
