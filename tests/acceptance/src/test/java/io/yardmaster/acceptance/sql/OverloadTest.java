@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,16 +22,23 @@ import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that could take the heap, the threads or the connections of one small coordinator. */
 class OverloadTest {
@@ -38,6 +46,7 @@ class OverloadTest {
   private static final int TABLE_COUNT = 100;
   private static final int COLUMN_COUNT = 1_000;
   private static final int OUT_OF_MEMORY_ERROR = 1037;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static TestCluster cluster;
   private static CoordinatorClient client;
@@ -87,6 +96,37 @@ class OverloadTest {
         .allMatch(rows -> rows.size() == 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SHOW QUERY PROFILE", "SHOW STREAM LOAD FROM d", "SHOW TABLETS FROM d.bucketed"})
+  void queuesListingsForMemory(String sql) throws Exception {
+    client.executeSql(
+        "CREATE TABLE IF NOT EXISTS d.bucketed (id INT) DISTRIBUTED BY HASH(id) BUCKETS 1024 PROPERTIES ('replication_num' = '1')");
+    // Its tokens leave about 1 MiB of retained_parse_trees.
+    String endlessInsert =
+        "INSERT INTO d.bucketed SELECT 1 FROM numbers('number' = '1000000000000') WHERE -number IN (%s2)"
+            .formatted("1,".repeat((int) readRetainedTreeGauge("limit") / 2_048 - 512));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection connection = openConnection();
+        Statement insert = connection.createStatement()) {
+      var _ = executor.submit(() -> insert.execute(endlessInsert));
+      Future<?> listing;
+      try {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> readRetainedTreeGauge("used") > 0)).isTrue();
+
+        listing = executor.submit(() -> client.executeSql(sql));
+
+        var _ =
+            Polling.waitUntil(
+                TIMEOUT, () -> listing.isDone() || readRetainedTreeGauge("waiting") > 0);
+        assertThat(readRetainedTreeGauge("waiting")).isOne();
+      } finally {
+        insert.cancel();
+      }
+      listing.get();
+    }
+  }
+
   @Test
   void plansOnlyAsManyLargeViewsAtOnceAsFitTheHeap() {
     client.executeSql(
@@ -94,7 +134,12 @@ class OverloadTest {
             .formatted(
                 IntStream.range(10, 20_000).mapToObj(String::valueOf).collect(joining(","))));
 
-    assertThat(runConcurrently(24, "SELECT count(*) FROM d.listed")).containsOnly(List.of("0"));
+    // Equal texts would share one plan.
+    assertThat(
+            IntStream.range(0, 24)
+                .mapToObj("SELECT count(*) AS c%d FROM d.listed"::formatted)
+                .gather(Gatherers.mapConcurrent(24, OverloadTest::runOnNewConnection)))
+        .containsOnly(List.of("0"));
     client.executeSql("DROP VIEW d.listed");
   }
 
@@ -190,6 +235,23 @@ class OverloadTest {
       assertThat(client.sendStreamLoad("d", "events", Map.of(), "1\n").path("Status").asText())
           .isEqualTo("Success");
       assertThat(runConcurrently(1, "SELECT id FROM d.events")).containsExactly(List.of("1"));
+    }
+  }
+
+  private static double readRetainedTreeGauge(String name) {
+    String prefix = "yardmaster_admission_%s{resource=\"retained_parse_trees\"}".formatted(name);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + client.httpAddress() + "/metrics")).build();
+    // The shared client would keep this unauthenticated connection, which idle ones can replace.
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+          .join()
+          .body()
+          .lines()
+          .filter(line -> line.startsWith(prefix))
+          .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+          .findFirst()
+          .orElseThrow();
     }
   }
 
