@@ -33,6 +33,8 @@ public final class RequestControl {
   /** Loads and panels end within this many slices, and so are never paused. */
   private static final int UNCHARGED_SLICE_COUNT = 10;
 
+  private static final int ITERATIONS_PER_CHECK = 1_024;
+
   /** Keeps the deadline arithmetic far from overflow. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
@@ -63,6 +65,13 @@ public final class RequestControl {
   public static void checkCurrent() {
     if (CURRENT.isBound()) {
       CURRENT.get().checkRunning();
+    }
+  }
+
+  /** Calls {@link #checkCurrent} in few iterations of a loop whose body costs less than that. */
+  public static void checkCurrentInLoop(int iteration) {
+    if (iteration % ITERATIONS_PER_CHECK == ITERATIONS_PER_CHECK - 1) {
+      checkCurrent();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
@@ -26,6 +27,7 @@ public final class ConstantFolder {
   private final IntFunction<Constant> slotValues;
   private final Supplier<ZoneId> timeZone;
   private long totalStringLength;
+  private int nodeCount;
 
   public ConstantFolder(IntFunction<Constant> slotValues, Supplier<ZoneId> timeZone) {
     this.slotValues = slotValues;
@@ -33,6 +35,7 @@ public final class ConstantFolder {
   }
 
   public Expr fold(Expr expression) {
+    RequestControl.checkCurrentInLoop(nodeCount++);
     Expr folded = foldNode(expression);
     if (folded instanceof Constant(_, String text)) {
       totalStringLength += text.length();

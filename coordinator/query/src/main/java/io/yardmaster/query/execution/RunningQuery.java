@@ -112,11 +112,11 @@ final class RunningQuery implements QueryResult {
   /** Returns the first attempt that computes the start of the result. */
   private QueryAttempt runAttempts() {
     cost.checkLimits();
-    if (cost.isHeavy()) {
+    if (cost.getPermitBytes() > 0) {
       // It precedes every other permit, so queries cannot wait in a cycle.
       expressionPermit =
           control.awaitPermit(
-              control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getWeightBytes()));
+              control.requestPermit(ResourceGroup.EXPRESSION_MEMORY, cost.getPermitBytes()));
     }
     while (true) {
       PhysicalPlan physicalPlan =

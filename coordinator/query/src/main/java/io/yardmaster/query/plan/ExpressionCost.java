@@ -1,5 +1,6 @@
 package io.yardmaster.query.plan;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Evaluator;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
@@ -63,6 +64,7 @@ final class ExpressionCost {
   private final long batchBytes;
   private long patternBytes;
   private long stepsPerRow;
+  private int nodeCount;
 
   /** {@code inputLengths} bounds the bytes of a value in each string column of the input. */
   ExpressionCost(List<Expr> expressions, long[] inputLengths) {
@@ -73,6 +75,10 @@ final class ExpressionCost {
 
   long[] getOutputLengths() {
     return outputLengths;
+  }
+
+  int getNodeCount() {
+    return nodeCount;
   }
 
   long getMemoryBytes() {
@@ -107,7 +113,17 @@ final class ExpressionCost {
   private Memory estimateArguments(String function, List<Expr> arguments, long[] lengths) {
     Memory retained = Memory.NONE;
     Memory peak = Memory.NONE;
+    boolean isList = function.equals("in");
     for (int index = 0; index < lengths.length; index++) {
+      RequestControl.checkCurrentInLoop(nodeCount++);
+      // Only the first of a list's consecutive constants can raise the peak.
+      if (isList
+          && index > 1
+          && arguments.get(index - 1) instanceof Expr.Constant
+          && arguments.get(index) instanceof Expr.Constant constant) {
+        lengths[index] = StringLengths.measureConstant(constant);
+        continue;
+      }
       Evaluation argument = estimateExpression(arguments.get(index));
       lengths[index] = argument.stringLength();
       switch (function) {

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param memoryBytes the memory of one process for the batches in progress
  * @param stepsPerRow the most bytes that one operator may copy or compare for one row
+ * @param nodeCount the calls, columns and constants of all expressions
  */
-public record PlanCost(long memoryBytes, long stepsPerRow) {
+public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
   private static final long MAX_MEMORY_BYTES = Admission.EXPRESSION_MEMORY_BYTES;
 
   /** About a second. A node notices a timeout or a cancellation only between batches. */
@@ -32,6 +33,11 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
 
   /** A plan is heavy above this fraction of either limit. */
   private static final int HEAVY_DIVISOR = 16;
+
+  /**
+   * The encoded and decoded copies that each execution makes of an expression's node, with garbage.
+   */
+  private static final long BYTES_PER_NODE = 512;
 
   /** A scan returns about 1 MiB at a time, so longer values come in batches of fewer rows. */
   private static final int STORED_STRING_BYTES = Types.MAX_STRING_BYTES / Batch.TARGET_ROW_COUNT;
@@ -57,14 +63,20 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
     return getWeightBytes() > MAX_MEMORY_BYTES / HEAVY_DIVISOR;
   }
 
+  /** Returns how much of {@code expression_memory} an execution takes, which is 0 for most. */
+  public long getPermitBytes() {
+    long byteCount = Math.max(getWeightBytes(), BYTES_PER_NODE * nodeCount);
+    return byteCount > MAX_MEMORY_BYTES / HEAVY_DIVISOR ? byteCount : 0;
+  }
+
   /** Returns the larger of the plan's shares of the two limits, scaled to bytes. */
-  public long getWeightBytes() {
+  private long getWeightBytes() {
     return Math.max(memoryBytes, stepsPerRow / (MAX_STEPS_PER_ROW / MAX_MEMORY_BYTES));
   }
 
   public static PlanCost estimate(LogicalPlan plan, Catalog catalog) {
     Subtree subtree = new Subtree(plan, catalog);
-    return new PlanCost(subtree.memoryBytes, subtree.stepsPerRow);
+    return new PlanCost(subtree.memoryBytes, subtree.stepsPerRow, subtree.nodeCount);
   }
 
   /** Estimates an expression outside a plan, over {@code columnCount} columns like stored ones. */
@@ -72,13 +84,14 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
     long[] lengths = new long[columnCount];
     Arrays.fill(lengths, STORED_STRING_BYTES);
     ExpressionCost cost = new ExpressionCost(List.of(expression), lengths);
-    return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow());
+    return new PlanCost(cost.getMemoryBytes(), cost.getStepsPerRow(), cost.getNodeCount());
   }
 
   /** The cost of an operator and its inputs. */
   private static final class Subtree {
     long memoryBytes;
     long stepsPerRow;
+    long nodeCount;
 
     /** By output column: a bound on the bytes of a string, or 0 for another type. */
     long[] lengths = {};
@@ -115,7 +128,7 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
     /** The branches of a union run one after the other. */
     private void addInput(Subtree input, boolean isUnionBranch) {
       stepsPerRow = Math.max(stepsPerRow, input.stepsPerRow);
-
+      nodeCount += input.nodeCount;
       memoryBytes =
           isUnionBranch
               ? Math.max(memoryBytes, input.memoryBytes)
@@ -138,6 +151,7 @@ public record PlanCost(long memoryBytes, long stepsPerRow) {
       ExpressionCost cost = new ExpressionCost(expressions, lengths);
       memoryBytes += cost.getMemoryBytes();
       stepsPerRow = Math.max(stepsPerRow, cost.getStepsPerRow());
+      nodeCount += cost.getNodeCount();
       return cost.getOutputLengths();
     }
 

@@ -1,6 +1,7 @@
 package io.yardmaster.query.pruning;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Call;
 import io.yardmaster.engine.type.Types;
@@ -118,8 +119,9 @@ final class BucketPruner {
   private static @Nullable List<Object> unionValues(
       List<Expr> operands, Function<Expr, @Nullable List<Object>> valueLister) {
     List<Object> union = new ArrayList<>();
-    for (Expr operand : operands) {
-      List<Object> values = valueLister.apply(operand);
+    for (int index = 0; index < operands.size(); index++) {
+      RequestControl.checkCurrentInLoop(index);
+      List<Object> values = valueLister.apply(operands.get(index));
       if (values == null) {
         return null;
       }

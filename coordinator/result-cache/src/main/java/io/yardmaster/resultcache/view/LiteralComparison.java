@@ -1,6 +1,6 @@
 package io.yardmaster.resultcache.view;
 
-import com.google.common.collect.Iterables;
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.engine.vector.VectorBuilder;
@@ -28,9 +28,13 @@ record LiteralComparison(Expr operand, KeyComparison.Kind kind, List<Expr> liter
       return null;
     }
     List<Expr> literals = call.arguments().subList(1, call.arguments().size());
-    return Iterables.all(literals, Expr.Constant.class::isInstance)
-        ? new LiteralComparison(call.arguments().getFirst(), kind, literals)
-        : null;
+    for (int index = 0; index < literals.size(); index++) {
+      RequestControl.checkCurrentInLoop(index);
+      if (!(literals.get(index) instanceof Expr.Constant)) {
+        return null;
+      }
+    }
+    return new LiteralComparison(call.arguments().getFirst(), kind, literals);
   }
 
   static boolean isEquality(Expr conjunct) {
@@ -48,7 +52,10 @@ record LiteralComparison(Expr operand, KeyComparison.Kind kind, List<Expr> liter
 
   Vector encodeLiterals() {
     VectorBuilder values = new VectorBuilder(operand.type(), literals.size());
-    literals.forEach(literal -> values.appendObject(((Expr.Constant) literal).value()));
+    for (int index = 0; index < literals.size(); index++) {
+      RequestControl.checkCurrentInLoop(index);
+      values.appendObject(((Expr.Constant) literals.get(index)).value());
+    }
     return values.build();
   }
 }
