@@ -26,7 +26,7 @@ Three coordinators of 1 GiB and five nodes of 256 MiB, before and after the chan
 | Defaults of 1 MB; 912 views of 1 MB | Refused by named limits | 0.51, 0.74 |
 | 4,500 idle HTTP connections | No load lost its connection | 0.22, 0.21 |
 
-The view's case misses the goal of 1 s here. It had 0.44 s at a load average of 10 to 18, and was not profiled.
+The view's case missed the goal of 1 s; [its fix](#the-view-with-a-long-list) came later.
 
 ### The disk quota
 
@@ -67,12 +67,44 @@ One coordinator, or three where stated, and three nodes; each had 256 MiB.
 The master checks the limit on pre-commits, as it does the catalog's, so no record changed. By reading, `TransactionMonitor` also listed every
 pre-committed tablet on the master's loop, and searched a list for each. It now does the first in the background, and uses sets; the gain was not measured.
 
-### Not fixed
+## One aggregate exited every node
 
-Ten concurrent aggregates with keys of 1 KB **exited a node** whose heap already held 41 MiB, with abandoned pre-commits. The same queries got error 1037 on
-fresh nodes of 256 MiB and 1 GiB. By reading, the engine grows a buffer by half before it reserves that, so the peak can be 2.5 times
-`query_memory_bytes`, or 83% of the heap. The protocol tells a coordinator neither figure. It is in the [errata](../protocol/ERRATA.md); the lower setting that they
-advise follows from this arithmetic, and was not tested.
+Ten concurrent aggregates with keys of 1 KB had exited a node of 256 MiB that also held 41 MiB of pre-commits. Fresh nodes survived the same queries,
+so it looked like a fault of small, full heaps. That was wrong. With five times the rows, **one such query exited all three fresh nodes of 1 GiB**, at default settings.
+
+The engine keeps a column's strings in one array, and copies it into one half as large again before it reserves that. So the peak is 2.5 times
+`query_memory_bytes`, in two arrays: up to 825 MiB, where the serial collector's old generation has 683. Concurrent queries had hidden this, because each got only a part of the pool.
+
+| Option | Verdict |
+|---|---|
+| Advise a lower `query_memory_bytes` | It leaves the defaults unsafe. |
+| Learn each node's limit from the error message of a probe | Not built: the protocol promises neither that text nor that the probe allocates nothing. |
+| Limit every fragment | It would fail queries that work. Numeric aggregates, `DISTINCT`, joins and sorts over 24 or 45 million rows all reached the node's limit without an exit. |
+| Limit the fragments that aggregate, join or sort strings | Chosen: `query_max_fragment_memory_bytes`, a sixth of the default heap. |
+
+Afterwards 265 such queries, 1 to 40 at a time, all got error 1037 from nodes that also held the most pre-commits allowed for a table. No node exited.
+The price is that such a fragment of 170 to 330 MiB now fails, and that other heaps need the setting. By arithmetic, three
+fragments that fill the pool and copy at the same moment could still exhaust the heap; 45 queries at that concurrency did not.
+
+## The view with a long list
+
+Each row adds one change. The last column is the longest wait of a background request, beside the first burst after a start.
+
+| Build | Queries | Load average | Coordinator's CPU, s | Wait, s |
+|---|---|---|---|---|
+| Before | 40 | 13 | 23 | 0.30 |
+| Concurrent misses of one text share a plan | 40 | 27, 22 | 4.6, 6.0 | 0.85, **2.2** |
+| Loops over the list check their time slice | 100 | 25 to 30 | 8.0, 8.5, 8.4 | **3.2, 3.1, 3.0** |
+| A long plan queues for `expression_memory`, 8 at once; its estimate skips constants | 100 | 34 to 37 | 5.0, 7.6, 5.4 | 0.52, 1.01, 0.42 |
+
+The profiles showed two causes.
+
+- Every query that missed the plan cache parsed the view itself. Garbage collection took a third of the CPU time, and the queue of `parse_trees` was 6 s long.
+- An execution of the cached plan walks the list about ten times: to estimate, prune, match views and encode. That takes 9 ms, and several times as long before it is compiled.
+  It took no permit if the result was cached, so 100 of them filled the carriers' queue, in which another request waits at each of its steps.
+
+Sharing the plan alone made the wait worse, because parsing had staggered the executions. The checks did not help the first burst, since a request's first ten slices are free.
+In later bursts they lowered the wait from 0.30-0.73 s to 0.16-0.42 s. The final weight admits four such plans at once, fewer than the carriers of the benchmark's coordinators.
 
 ## Large loads that read stored rows
 
@@ -84,18 +116,32 @@ five of five such loads failed. Any deletion likewise failed a large update of e
 | Hold other commits during the load | Rejected: a slow sender would stop the table. |
 | Spool the rows, and repeat the load during a hold | Not built: the hold lasts as long as the load, and has 2 s. |
 | Commit regardless | Rejected: it loses a concurrent change of the omitted time. |
-| Check the other commits' deltas against the load's keys | Chosen. The work grows with what others changed. |
+| Check the other commits' deltas against the load's keys | Built in 8d05c56 and dd6bff8, and removed in 0f6808c. |
+| Read the keys again from the nodes | Chosen. |
 
-`KeyReadSet` advances the read versions after each chunk. `SumReadSet` needs no deltas, because the partition's bound says how much others
-have added. Replay's check is unchanged, so a missing delta costs a conflict. A wrong delta could lose an update of the time column.
+With deltas, the work grew only with what others changed, and six of six loads of 200,000 new keys succeeded. But deltas are derived state, which no load may wait for.
+A wrong one could have lost an update of the time column, and the load still starved with the cache off or after a gap.
 
-The last step needs a hold. The existing one let every commit with read versions pass, which these small loads have too. So a hold can now name its load.
+Now `KeyReadSet` keeps the keys and times that it read, and compares them exactly with a second read. It does so once without a hold, which finds real conflicts,
+and again under the hold for only the partitions that have changed since. `SumReadSet` reads nothing, because the partition's bound says how much others
+have added. Replay's check of the read versions is unchanged. The existing hold let every commit with read versions pass, which these small loads have too, so a hold can now name its load.
 
-With three coordinators and two senders of small loads, six of six loads of 200,000 new keys succeeded. The 329 small loads had a median of 0.13 s and
-a maximum of 1.8 s, while loads into another table reached 1.1 s.
+Three coordinators had two senders of small loads into the same partition, with a median of 0.05 to 0.07 s. The load average was 28.
 
-A load can still starve if the result cache is off, if its keys outgrow a third of the free load memory, or if more than 65,536 rows change between two of its chunks.
+| Large loads | Succeeded | Slowest small load, s |
+|---|---|---|
+| 200,000 new keys | 6 of 6 | 0.27 |
+| 1 and 2 million new keys | 3 of 3 | 0.20 |
+| 100,000 random keys among 3.2 million rows, read again in lists of 2,048 | **0 of 3** | 2.07 |
+| The same, read again by one scan of their range | 3 of 3 | 0.72 |
+
+The first guess was that a key's lookup costs as much as 16 scanned rows. It is over 100, so lists are now used only if the partition has 256 rows for each key.
+The range of new, ascending keys is empty, so their number hardly matters.
+
+A load can still starve if its second read exceeds the hold's 2 s, or if its keys outgrow a third of the free load memory.
 Large updates that delete the same keys still conflict with each other.
+
+This work also found that lookups named no partitions. A partial update of a temporary partition read the regular one, and so stored that one's time.
 
 ## What held
 

@@ -27,6 +27,11 @@ public final class QuerySettings {
           "query_max_gather_bytes",
           "8MiB",
           "The most partial aggregates or join input that the coordinator takes before it moves the operator to the nodes.");
+  public static final Setting<Long> MAX_FRAGMENT_MEMORY_BYTES =
+      Setting.ofBytes(
+          "query_max_fragment_memory_bytes",
+          "170MiB",
+          "The most memory of a fragment that aggregates, joins or sorts strings on a storage node. More than a sixth of the node's heap can exhaust it.");
   public static final Setting<Long> RESULT_BUFFER_BYTES =
       Setting.ofBytes(
           "query_result_buffer_bytes",
@@ -56,6 +61,7 @@ public final class QuerySettings {
           SCAN_PARALLELISM,
           MAX_BROADCAST_BYTES,
           MAX_GATHER_BYTES,
+          MAX_FRAGMENT_MEMORY_BYTES,
           RESULT_BUFFER_BYTES,
           HEDGING_ENABLED,
           LARGE_TABLET_COUNT,

@@ -14,6 +14,7 @@ record DispatchServices(
     ReplicaSelector selector,
     ScanSplitter splitter,
     HedgePolicy hedgePolicy,
+    FragmentMemoryLimit memoryLimit,
     Counter fragmentCounter,
     Counter nodeSecondsCounter,
     Counter scannedRowCounter,

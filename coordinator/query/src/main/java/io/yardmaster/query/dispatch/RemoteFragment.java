@@ -266,7 +266,8 @@ final class RemoteFragment {
       case EVALUATION_ERROR ->
           throw new YardmasterException(ErrorCode.EVALUATION_ERROR, reply.getMessage());
       case INVALID_ARGUMENT -> fail(ErrorCode.INVALID_ARGUMENT, reason);
-      case MEMORY_LIMIT -> fail(ErrorCode.MEMORY_LIMIT, reason);
+      case MEMORY_LIMIT ->
+          fail(ErrorCode.MEMORY_LIMIT, services.memoryLimit().insertSettingName(reason));
       case TIMEOUT -> fail(ErrorCode.TIMEOUT, reason);
       case SOURCE_UNAVAILABLE -> fail(ErrorCode.UNAVAILABLE, reason);
       default -> failNode(reason);
@@ -305,12 +306,14 @@ final class RemoteFragment {
   }
 
   private ExecuteFragmentRequest.Builder newExecuteRequest(Plan plan, long bufferBytes) {
+    long memoryLimitBytes =
+        services.memoryLimit().chooseLimit(plan, group.getContext().memoryLimitBytes());
     return ExecuteFragmentRequest.newBuilder()
         .setQueryId(group.getQueryId())
         .setFragmentId(fragmentId)
         .setPlan(plan)
         .setOutputBufferBytes(bufferBytes)
-        .setMemoryLimitBytes(group.getContext().memoryLimitBytes())
+        .setMemoryLimitBytes(memoryLimitBytes)
         .setTimeoutMillis(getRemainingMillis());
   }
 

@@ -37,6 +37,7 @@ public final class StageDispatcher {
             new ReplicaSelector(responsiveness, random),
             new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
+            new FragmentMemoryLimit(settings.get(QuerySettings.MAX_FRAGMENT_MEMORY_BYTES)),
             meterRegistry.counter("yardmaster.query.fragments"),
             meterRegistry.counter("yardmaster.query.fragment.seconds"),
             meterRegistry.counter("yardmaster.query.scan.rows"),

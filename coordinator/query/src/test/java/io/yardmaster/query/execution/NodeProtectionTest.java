@@ -19,16 +19,21 @@ import io.yardmaster.protocol.Request;
 import io.yardmaster.query.QuerySettings;
 import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeStorageNodes.Behavior;
+import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeProtectionTest {
   private final TestWarehouse warehouse = new TestWarehouse();
@@ -85,6 +90,41 @@ class NodeProtectionTest {
                 .map(request -> request.getExecuteFragment().getQueryId())
                 .distinct())
         .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, 170", "true, false, 0", "false, true, 0"})
+  void limitsMemoryOfFragmentsThatAccumulateStrings(
+      boolean hasStringKey, boolean isAggregated, long expectedMebibytes) {
+    List<Expr> columns = new ArrayList<>();
+    scanTable(hubs)
+        .types()
+        .forEach(type -> columns.add(new Expr.ColumnReference(columns.size(), type)));
+    columns.replaceAll(column -> Types.isString(column.type()) ? createConstant(0L) : column);
+    columns.add(createColumn(TestWarehouse.ID).castTo(hasStringKey ? Types.STRING : Types.DOUBLE));
+    LogicalPlan rows = new LogicalPlan.Project(scanTable(hubs), columns);
+
+    var _ = fixture.runQuery(isAggregated ? Plans.sumWeights(rows, columns.size() - 1) : rows);
+
+    assertThat(fixture.nodes.takeExecuteRequests())
+        .extracting(request -> request.getExecuteFragment().getMemoryLimitBytes())
+        .containsOnly(expectedMebibytes << 20);
+  }
+
+  @Test
+  void queuesQueriesWithLongLists() {
+    Expr[] arguments =
+        LongStream.range(0, 100_000).mapToObj(Plans::createConstant).toArray(Expr[]::new);
+    arguments[0] = createColumn(TestWarehouse.ID);
+    LogicalPlan plan =
+        new LogicalPlan.Project(scanTable(hubs), List.of(createCall("in", arguments)));
+    fixture.nodes.setBehaviorOfAll(Behavior.SLOW);
+
+    List<CompletableFuture<List<String>>> results =
+        Stream.generate(() -> fixture.startReader(fixture.openResult(plan))).limit(3).toList();
+
+    assertThat(fixture.nodes.takeExecuteRequests()).hasSize(2);
+    results.forEach(result -> assertThat(fixture.awaitRows(result)).hasSize(20));
   }
 
   @Test
