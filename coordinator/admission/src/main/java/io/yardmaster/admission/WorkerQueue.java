@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A bounded queue between the threads of one request. Each call runs its {@code cancellationCheck}
- * at once and while it blocks, so that no thread outwaits another that has failed. Thread-safe.
+ * at once and while it blocks, so that no thread waits for one that has failed. Thread-safe.
  */
 public final class WorkerQueue<T> {
   private static final long CHECK_INTERVAL_MILLIS = 50;

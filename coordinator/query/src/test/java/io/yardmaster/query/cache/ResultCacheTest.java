@@ -103,6 +103,22 @@ class ResultCacheTest {
   }
 
   @Test
+  void countsDistinctValuesWhoseDictionariesTogetherExceedTheMemoryOfTheQuery() {
+    for (long index = 0; index < 16_000; index++) {
+      warehouse.loadRow(events, index % 8, index, 0L, index / 8);
+    }
+    AggregateCall count =
+        Plans.createAggregateCall(AggregateCall.Kind.COUNT, /* distinct= */ true, WEIGHT);
+    LogicalPlan plan = new LogicalPlan.Aggregate(scanTable(events), List.of(), List.of(count), 1);
+    makePartitionsLarge();
+    assertThat(runRepeatedly(plan, 3)).endsWith(0);
+
+    List<String> rows = runWithMemoryLimit(plan, 1_000_000);
+
+    assertThat(rows).isEqualTo(warehouse.computeExpectedRows(plan, warehouse.getImage()));
+  }
+
+  @Test
   void rebuildsOnlyThePartitionWithAGap() {
     makePartitionsLarge();
     runRepeatedly(dashboard, 2);
@@ -494,6 +510,12 @@ class ResultCacheTest {
   /** Makes scans so costly that queries wait for builds. */
   private void makePartitionsLarge() {
     warehouse.setRowCountStatistics(1_000_000);
+  }
+
+  private List<String> runWithMemoryLimit(LogicalPlan plan, long limitBytes) {
+    QueryOptions options = new QueryOptions("analyst", Duration.ofMinutes(1), true, limitBytes);
+    return fixture.awaitRows(
+        fixture.startReader(fixture.executor.execute(plan, warehouse.getImage(), options)));
   }
 
   private void restartExecutor(Setting<?> setting, String value) {

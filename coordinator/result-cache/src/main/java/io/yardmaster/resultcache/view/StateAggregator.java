@@ -52,13 +52,17 @@ public final class StateAggregator {
     Supplier<DistinctCounter> counter =
         Suppliers.memoize(() -> new DistinctCounter(aggregates, states, groups));
     Vector[] results = new Vector[merge.calls().size()];
-    for (int index = 0; index < results.length; index++) {
-      AggregateCall call = merge.calls().get(index);
-      int column = call.arguments().getFirst();
-      results[index] =
-          call.distinct()
-              ? counter.get().countValues(column, merge.input().types().get(column), memory)
-              : totals.getColumn(column - first.getGroupCount() + groupCount);
+    try {
+      for (int index = 0; index < results.length; index++) {
+        AggregateCall call = merge.calls().get(index);
+        int column = call.arguments().getFirst();
+        results[index] =
+            call.distinct()
+                ? counter.get().countValues(column, merge.input().types().get(column), memory)
+                : totals.getColumn(column - first.getGroupCount() + groupCount);
+      }
+    } catch (EngineException _) {
+      return null; // The answers need working memory for only one partition at a time.
     }
     return groups.appendColumns(Batch.of(groups.getRowCount(), results));
   }
