@@ -96,6 +96,7 @@ Each row adds one change. The last column is the longest wait of a background re
 | Concurrent misses of one text share a plan | 40 | 27, 22 | 4.6, 6.0 | 0.85, **2.2** |
 | Loops over the list check their time slice | 100 | 25 to 30 | 8.0, 8.5, 8.4 | **3.2, 3.1, 3.0** |
 | A long plan queues for `expression_memory`, 8 at once; its estimate skips constants | 100 | 34 to 37 | 5.0, 7.6, 5.4 | 0.52, 1.01, 0.42 |
+| 4 at once; waiters get the plan directly | 40, 100 | 15 | 2.9, 4.6 | 0.11, 0.42 |
 
 The profiles showed two causes.
 
@@ -105,6 +106,14 @@ The profiles showed two causes.
 
 Sharing the plan alone made the wait worse, because parsing had staggered the executions. The checks did not help the first burst, since a request's first ten slices are free.
 In later bursts they lowered the wait from 0.30-0.73 s to 0.16-0.42 s. The final weight admits four such plans at once, fewer than the carriers of the benchmark's coordinators.
+
+Waiters first looked the shared plan up in the cache. Once 140 other large plans had filled that, 100 closed-loop connections queued to parse the view again: five timed out, and the
+background load waited 2.1 s. The cache had presumably not admitted the plan, so it is now handed over directly. The same sequence then had one miss and a wait of 0.16 s.
+100 queries with distinct texts still parse the view 100 times; beside them the wait was 0.43 and 0.63 s.
+
+Plans below the permit's threshold still queue for the carriers: 100 closed-loop connections with 15,000 values gave waits of 0.31, 0.40 and 0.77 s.
+A CPU allowance for each connection was considered and not built. Each of 100 connections on five carriers computes only 5% of the time, like a busy client of lookups.
+Charging short requests also needs their CPU time, which virtual threads do not report; elapsed time would charge every wait that `RequestControl` does not see.
 
 ## Large loads that read stored rows
 

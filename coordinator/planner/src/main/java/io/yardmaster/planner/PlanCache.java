@@ -33,7 +33,14 @@ final class PlanCache {
   record TextKey(@Nullable String database, List<String> segments) {}
 
   /** {@code arguments} has the shape of each variable argument, and the value of every other. */
-  private record TemplateKey(TextKey text, List<Object> arguments) {}
+  record TemplateKey(TextKey text, List<Object> arguments) {}
+
+  /** A template as it was offered to the cache, which may have evicted it at once. */
+  record Entry(TemplateKey key, BitSet variable, PlanTemplate template) {
+    boolean matchesArguments(List<Constant> arguments) {
+      return key.equals(createKey(key.text(), arguments, variable));
+    }
+  }
 
   PlanCache(long maxBytes) {
     variableArguments =
@@ -55,10 +62,12 @@ final class PlanCache {
     return variable == null ? null : templates.getIfPresent(createKey(text, arguments, variable));
   }
 
-  void putTemplate(TextKey text, List<Constant> arguments, PlanTemplate template) {
+  Entry putTemplate(TextKey text, List<Constant> arguments, PlanTemplate template) {
     BitSet variable = template.findVariableArguments();
-    templates.put(createKey(text, arguments, variable), template);
+    TemplateKey key = createKey(text, arguments, variable);
+    templates.put(key, template);
     variableArguments.put(text, variable);
+    return new Entry(key, variable, template);
   }
 
   private static TemplateKey createKey(TextKey text, List<Constant> arguments, BitSet variable) {

@@ -21,6 +21,7 @@ import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ public final class QueryPlanner {
   private final boolean isCacheEnabled;
   private final Counter cacheHits;
   private final Counter cacheMisses;
-  private final Map<PlanCache.TextKey, CompletableFuture<PlanCache.TextKey>> runningMisses =
+  private final Map<PlanCache.TextKey, CompletableFuture<Optional<PlanCache.Entry>>> runningMisses =
       new ConcurrentHashMap<>();
 
   public QueryPlanner(SqlTextParser parser, long cacheBytes, MeterRegistry metrics) {
@@ -117,37 +118,48 @@ public final class QueryPlanner {
     SqlText.Normalized normalized = text.normalize();
     StatementArguments arguments = StatementArguments.of(normalized, parameters);
     var key = new PlanCache.TextKey(context.getCurrentDatabase(), normalized.segments());
-    QueryPlan plan = findCachedPlan(key, arguments, context);
+    QueryPlan plan =
+        tryReuseTemplate(cache.findTemplate(key, arguments.values()), arguments, context);
     if (plan != null) {
       return plan;
     }
     // Concurrent misses of one text wait once for the first, whose template they can usually use.
-    CompletableFuture<PlanCache.TextKey> ownMiss = new CompletableFuture<>();
-    CompletableFuture<PlanCache.TextKey> firstMiss = runningMisses.putIfAbsent(key, ownMiss);
+    CompletableFuture<Optional<PlanCache.Entry>> ownMiss = new CompletableFuture<>();
+    CompletableFuture<Optional<PlanCache.Entry>> firstMiss =
+        runningMisses.putIfAbsent(key, ownMiss);
     try {
-      if (firstMiss != null) {
-        RequestControl.findCurrent()
-            .ifPresentOrElse(control -> control.awaitResult(firstMiss), firstMiss::join);
-      }
-      plan = findCachedPlan(key, arguments, context);
+      PlanTemplate shared =
+          firstMiss == null
+              ? cache.findTemplate(key, arguments.values())
+              : awaitTemplate(firstMiss, arguments);
+      plan = tryReuseTemplate(shared, arguments, context);
       if (plan != null) {
         return plan;
       }
       cacheMisses.increment();
       PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
       if (template.isReusable()) {
-        cache.putTemplate(key, arguments.values(), template);
+        ownMiss.complete(Optional.of(cache.putTemplate(key, arguments.values(), template)));
       }
       return template.instantiate(context.getTimeZone());
     } finally {
       runningMisses.remove(key, ownMiss);
-      ownMiss.complete(key);
+      ownMiss.complete(Optional.empty());
     }
   }
 
-  private @Nullable QueryPlan findCachedPlan(
-      PlanCache.TextKey key, StatementArguments arguments, PlanningContext context) {
-    PlanTemplate cached = cache.findTemplate(key, arguments.values());
+  private static @Nullable PlanTemplate awaitTemplate(
+      CompletableFuture<Optional<PlanCache.Entry>> miss, StatementArguments arguments) {
+    return RequestControl.findCurrent()
+        .map(control -> control.awaitResult(miss))
+        .orElseGet(miss::join)
+        .filter(entry -> entry.matchesArguments(arguments.values()))
+        .map(PlanCache.Entry::template)
+        .orElse(null);
+  }
+
+  private @Nullable QueryPlan tryReuseTemplate(
+      @Nullable PlanTemplate cached, StatementArguments arguments, PlanningContext context) {
     QueryPlan plan = cached == null ? null : cached.tryInstantiate(arguments.values(), context);
     if (plan != null) {
       cacheHits.increment();

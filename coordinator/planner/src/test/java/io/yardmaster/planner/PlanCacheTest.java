@@ -198,13 +198,15 @@ class PlanCacheTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 0"})
-  void sharesOnePlanBetweenConcurrentMisses(boolean firstMissFails, int expectedHitCount)
-      throws Exception {
+  @CsvSource({"false, 5, 1", "false, 6, 0", "true, 5, 0"})
+  void sharesOnePlanBetweenConcurrentMisses(
+      boolean firstMissFails, int secondLimit, int expectedHitCount) throws Exception {
+    PlannerFixture fixture = new PlannerFixture(/* cacheBytes= */ 1);
+    FakeSession session = fixture.session;
     session.createView("freight.v", "select id from events");
     FutureTask<QueryPlan> firstMiss =
-        new FutureTask<>(() -> fixture.planQuery("select * from v where id = 1"));
-    String secondSql = "select * from v where id = 2";
+        new FutureTask<>(() -> fixture.planQuery("select * from v where id = 1 limit 5"));
+    String secondSql = "select * from v where id = 2 limit " + secondLimit;
     FutureTask<QueryPlan> secondMiss = new FutureTask<>(() -> fixture.planQuery(secondSql));
     session.beforeViewParsing =
         () -> {
