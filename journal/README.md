@@ -80,6 +80,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 - [An independent search for requests that stop the main job](overload-search.md)
 - [The first result cache](result-cache.md) (replaced)
 - [Views: what a cache entry holds, and how it follows changes](views.md)
+- [The scans that remain: ranges, cores and panel shapes](remaining-scans.md)
 - [Deltas: the exact change between two versions of a partition](deltas.md)
 - [The SQL front end](sql-front-end.md)
 - [Queries larger than one coordinator's memory](spilling.md)
