@@ -8,6 +8,7 @@ Every write is idempotent, so that a delayed attempt changes nothing.
 import collections
 import random
 import sqlite3
+import statistics
 import threading
 import time
 
@@ -37,6 +38,12 @@ PANELS = [
     "SELECT hub, sum(w) total FROM {} GROUP BY hub ORDER BY total DESC, hub LIMIT 2",
     "SELECT w, id FROM {} ORDER BY w DESC, id LIMIT 3",
     *[f"SELECT count(*), min(step) FROM {{}} AND hub >= {hub}" for hub in (1, 3)],
+    "SELECT count(DISTINCT hub), count(DISTINCT w), count(*) FROM {}",
+    "SELECT hub, median(w) FROM {} GROUP BY hub ORDER BY hub",
+    # The ranges of `step` prune the partitions until loads widen them.
+    *[f"SELECT count(*), sum(w) FROM {{}} AND step >= {step}" for step in (20, 60)],
+    # Look-ups in one tablet
+    *[f"SELECT w, step FROM {{}} AND n = 1 AND id = {i} ORDER BY w, step" for i in (19, 35)],
 ]
 COORDINATOR_FAULTS = [
     "isolate follower",
@@ -59,12 +66,27 @@ def retry_until_true(attempt):
     wait_until(attempt, "a visible write", interval=0.05)
 
 
+class Median:
+    """The aggregate function for SQLite."""
+
+    def __init__(self):
+        self.values = []
+
+    def step(self, value):
+        if value is not None:
+            self.values.append(value)
+
+    def finalize(self):
+        return statistics.median(self.values) if self.values else None
+
+
 class Sender:
     def __init__(self, table, number, writes, interval):
         self.table, self.number, self.writes, self.interval = table, number, writes, interval
         self.name, self.condition = f"cached.{table}", f"sender = {number}"
         self.queries = [panel.format(f"{self.name} WHERE {self.condition}") for panel in PANELS]
         self.oracle = sqlite3.connect(":memory:", check_same_thread=False)
+        self.oracle.create_aggregate("median", 1, Median)
         self.oracle.execute("ATTACH ':memory:' AS cached")
         key = ", UNIQUE(id)" if table in ("updated", "summed") else ""
         self.oracle.execute(f"CREATE TABLE {self.name} ({PLAIN_COLUMNS}{key})")

@@ -20,7 +20,7 @@ local = threading.local()
 http_disabled = threading.Event()
 
 
-def connect(index, user="root", password="", database=None, **options):
+def connect(index, user="root", password="", database=None, read_timeout=45, **options):
     return pymysql.connect(
         host="127.0.0.1",
         port=BASE_PORT + 40 + index,
@@ -29,7 +29,7 @@ def connect(index, user="root", password="", database=None, **options):
         database=database,
         autocommit=True,
         connect_timeout=3,
-        read_timeout=45,
+        read_timeout=read_timeout,
         **options,
     )
 

@@ -41,9 +41,9 @@ def connect_uncached(**options):
     return connect(0, database="traffic", init_command="SET enable_result_cache = false", **options)
 
 
-def start_export(*statements):
+def start_export(*statements, **options):
     """Returns a cursor whose result is not read yet."""
-    cursor = connect_uncached(cursorclass=pymysql.cursors.SSCursor).cursor()
+    cursor = connect_uncached(cursorclass=pymysql.cursors.SSCursor, **options).cursor()
     for statement in *statements, EXPORT:
         cursor.execute(statement)
     return cursor
@@ -183,13 +183,25 @@ def check_export_rate():
 
 
 def check_slow_readers():
-    """The unread results are several times the coordinator's heap."""
+    """The unread results are several times the coordinator's heap.
+
+    An export that does not fit waits for three minutes before its refusal, so all start together.
+    """
     cursors, expiring_cursor = [], start_export("SET net_write_timeout = 1")
-    errors = [get_error_number(lambda: cursors.append(start_export())) for _ in range(40)]
+
+    def try_export(_):
+        return get_error_number(lambda: cursors.append(start_export(read_timeout=240)))
+
+    def check_other_clients():
+        clients.wait_for_progress(60)
+        check_sql(connect_uncached(), "SELECT count(k) FROM wide", [(WIDE_ROW_COUNT,)])
+
+    exports = executor.submit(map_concurrently, try_export, range(40))
+    check_other_clients()
+    errors = exports.result()
     print("slow readers by error", dict(collections.Counter(errors)))
     check_equal("errors other than overload", set(errors) - {None, 1041}, set())
-    clients.wait_for_progress(60)
-    check_sql(connect_uncached(), "SELECT count(k) FROM wide", [(WIDE_ROW_COUNT,)])
+    check_other_clients()
     check_equal("resumed export", read_export(cursors.pop()), "complete")
     check_equal("export after net_write_timeout", read_export(expiring_cursor), "error")
     close_exports(cursors)
@@ -217,6 +229,38 @@ def check_large_sorts():
         "SELECT repeat(s, 20) x, k FROM traffic.wide ORDER BY x, k",
         1037,
     )
+
+
+def check_large_join():
+    """Windows keep both inputs on the coordinator, and the right one exceeds its buffer."""
+    numbered = "SELECT k, repeat(s, 2) s, row_number() OVER (PARTITION BY k % 1000 ORDER BY k) n FROM wide"
+    check_sql(
+        connect_uncached(),
+        "SELECT count(*), count(b.k), sum(a.n = b.n AND a.n = a.k DIV 1000 + 1)"
+        f" FROM ({numbered}) a LEFT JOIN ({numbered} WHERE k < {WIDE_ROW_COUNT - 7}) b USING (s)",
+        [(WIDE_ROW_COUNT, WIDE_ROW_COUNT - 7, WIDE_ROW_COUNT - 7)],
+    )
+
+
+def check_load_fence():
+    create_table("overwritten")
+    connection, statuses = connect_uncached(), []
+
+    def load_row():
+        statuses.append(get_status(send_load("traffic", "overwritten", {}, "1\tx\n")))
+        return statuses[-1]
+
+    check_sql(connection, "SET overwrite_rejects_loads = true")
+    overwrite = executor.submit(
+        execute_sql,
+        connection,
+        f"INSERT OVERWRITE TABLE overwritten SELECT *, 'y' FROM ({ENDLESS_QUERY}) counted",
+    )
+    check_within("the overwrite rejects a load", lambda: load_row() == "Fail", 10)
+    run_sql(f"KILL QUERY {connection.thread_id()}")
+    check_equal("error of the killed overwrite", overwrite.result()[0], 1317)
+    check_equal("first load after the overwrite", load_row(), "Success")
+    check_sql(root, "SELECT count(*) FROM overwritten", [(statuses.count("Success"),)])
 
 
 def check_cancellation():
@@ -349,6 +393,8 @@ run_checks(
     check_export_rate,
     check_slow_readers,
     check_large_sorts,
+    check_large_join,
+    check_load_fence,
     check_cancellation,
     check_connection_limit,
     check_expiry,
