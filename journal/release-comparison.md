@@ -86,3 +86,20 @@ had none, because it would only start with a backlog. Steal time was 42, 9, 15 f
 
 The comparison reached its time limit before the third DUPLICATE run of 0970b791. The first is above the goal of 4 cores. Its nodes used 3.5, and had up to 158 rowsets
 in a replica, so they were probably still compacting the preload.
+
+## The main job on large data (G13)
+
+c1641494, `--profile customer --data large --node-jvm-option=-Xmx192m --seed 5101 --seconds 60 --drain-seconds 8`, with the default rowset retention. c1641494 had
+54 s of warm-up, and the release none. Steal time was 457, 42, 12 for the release.
+
+| Run of c1641494 | Loads | Panels | Point queries | Ad hoc | Cores | Steal time |
+|---|---|---|---|---|---|---|
+| 1 | 21 / 63 | 6 / 51 | 4 / 17 | 10 / 163 | 3.4 + 5.3 | 55 |
+| 2 | 26 / 66 | 6 / 53 | 5 / 18 | 12 / 166 | 3.8 + 5.9 | 35 |
+| 3 | 22 / 67 | 6 / 52 | 4 / 17 | 11 / 166 | 3.5 + 5.5 | 7 |
+
+Rowset counts were level, at no more than 30. The cache's hit rate was 0.73, and the largest heap after a collection 950 MiB.
+
+The release has no percentiles. We had raised the nodes' heap from 128 MiB for both builds, expecting that the nodes would then survive its overload, but 77, 98 and 86
+processes ran out of memory. It refused 8,000 to 13,500 load attempts and 5,400 to 6,500 queries in each run. Two runs were stopped after 265 s, during the check of their answers.
+In the third, the check reported tables as unreadable, because some tablets had no live replica.
