@@ -91,7 +91,19 @@ writes, DDL and faults.
 bin/mvn verify -Plong -pl :acceptance -am -Dtest=CacheDifferentialTest -Dsurefire.failIfNoSpecifiedTests=false
 ```
 
-No run has reached its million comparisons. Seeds 1 and 2 were stopped after 48,000 and 84,000, without a difference, and with a killed master as
-their only fault. A form of 8,400 comparisons found no difference either, but failed the assertion that advanced entries serve most of them
-(0.46 and 0.49), because the first builds dominate so short a run. It is therefore not in CI. The test has not been run against a defective
-build; only the simulator's `DeltaDefectTest` has.
+Half of its eight tables are adopted from a manifest, with shared version counters. **Seed 6 passed 1,008,000 comparisons at 39225c44**, with 420 rounds of writes and DDL
+and 30 faults, in 58 minutes on a saturated 8-core VM. Those were 336,000 scans with 155,000 distinct answers, 85% of them with rows. In samples of `EXPLAIN ANALYZE`,
+maintained entries alone gave 84% of the answers, and ranges pruned in 10%. Entries advanced seven times for each build.
+
+**It found one wrong answer**, after 166,000 comparisons of an earlier run; four other seeds had passed 48,000 to 134,000 each. A run ranked -0 and 0 apart to keep their
+signs, while `ORDER BY` ties them and uses the next key. So the prefix that a top-N reads could lack rows. The grammar now generates such queries often.
+
+`CacheDefectTest` runs the same rounds against a coordinator whose delta source drops, repeats or delays every fourth delta. Each was found within 33 comparisons, in three
+runs. Deltas are added, so their order within one advance cannot matter: a misordered delta is one that arrives after its successor. The comparisons run while no write
+does; only the simulator and the benchmark's checker compare answers during writes.
+
+CI runs 7,200 comparisons with one failover. An earlier short form failed the assertion that advanced entries serve most answers (0.46 and 0.49 of 0.5), because it counted
+the cold start. Without the warm-up the share is 0.55 to 0.60.
+
+A comparison stayed expensive: about 12 ms of CPU in all processes with the first compiler only, and 8 ms over the first 80,000 with the optimizing one. A coordinator's profile
+is flat, with planning and advances at about an eighth each. More queries in a round would be cheaper, but would compare the same states again.
