@@ -27,6 +27,7 @@ from cluster import WORK_DIRECTORY, wait_for_nodes
 from faults import SCHEDULES, FaultInjector
 
 DATABASE = "history"
+TAKEN_LABEL_STATUSES = ("Success", "FINISHED", "RUNNING", "Publish Timeout", "PRECOMMITTED")
 EVENT_TABLES = ("events_a", "events_b", "streams")
 KEYED_TABLES = ("plain", "sequenced", "folded")
 output, lock, stop = (
@@ -93,6 +94,7 @@ def stream_slowly(body, seconds):
 
 
 def send_attempt(label, window, mode, large=False):
+    """Returns whether the label is known to be taken, by any attempt on any table."""
     attempt, table = (
         next(identifiers),
         "streams" if large else random.choice(["events_a"] * 6 + ["events_b"] * 3 + ["streams"]),
@@ -174,7 +176,7 @@ def send_attempt(label, window, mode, large=False):
         loaded=reply.get("NumberLoadedRows"),
         retryable=reply.get("Retryable"),
     )
-    return status
+    return status in TAKEN_LABEL_STATUSES or "was used for table" in str(reply.get("Message"))
 
 
 def run_parallel(calls):
@@ -209,13 +211,11 @@ def send_events(two_phase, large=False):
             modes = (
                 ["two_phase"] if two_phase else ["stream"] if large else ["stream"] * 5 + ["insert"]
             )
-            statuses = run_parallel(
+            results = run_parallel(
                 [lambda: send_attempt(label, window, random.choice(modes), large)]
                 * random.choice([1, 1, 1, 2] if large else [1, 1, 2, 3])
             )
-            if {"Success", "FINISHED", "RUNNING", "Publish Timeout", "PRECOMMITTED"} & set(
-                statuses
-            ):
+            if any(results):
                 break
             time.sleep(1 if large else 0.1)
         if two_phase:

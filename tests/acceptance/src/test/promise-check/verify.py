@@ -147,6 +147,8 @@ def report_violations():
         dict(collections.Counter(event["shape"] for event in history if "shape" in event)),
     )
     violations = group_events(find_violations(history), 0)
+    if not any(load["large"] for load in loads[len(loads) // 2 :]):
+        violations["STALLED"] = ["The second half of the successful loads has no streamed one"]
     print("violations", {name: len(examples) for name, examples in violations.items()})
     for examples in violations.values():
         for example in examples[:3]:
