@@ -94,6 +94,7 @@ bin/mvn verify -Plong -pl :acceptance -am -Dtest=CacheDifferentialTest -Dsurefir
 Half of its eight tables are adopted from a manifest, with shared version counters. **Seed 6 passed 1,008,000 comparisons at 39225c44**, with 420 rounds of writes and DDL
 and 30 faults, in 58 minutes on a saturated 8-core VM. Those were 336,000 scans with 155,000 distinct answers, 85% of them with rows. In samples of `EXPLAIN ANALYZE`,
 maintained entries alone gave 84% of the answers, and ranges pruned in 10%. Entries advanced seven times for each build.
+Seeds 51 to 54 together passed another 1,008,000 at b2417e1, side by side in 11 minutes on a 32-core VM.
 
 **It found one wrong answer**, after 166,000 comparisons of an earlier run; four other seeds had passed 48,000 to 134,000 each. A run ranked -0 and 0 apart to keep their
 signs, while `ORDER BY` ties them and uses the next key. So the prefix that a top-N reads could lack rows. The grammar now generates such queries often.
