@@ -41,7 +41,10 @@ The cost is three small reads per step, about 15 per new replica, which is negli
   (3 of the first 30,000 simulator seeds). Placement now needs an accepted heartbeat, and a partition that was never created may
   change all its replicas.
 - **Clone timeouts.** No reply reveals a node's clone bandwidth, so any fixed timeout is too short for some setting. It
-  starts from the replica's size and doubles after each `TIMEOUT`.
+  starts from the replica's size and doubles after each `TIMEOUT`. At first each tablet learned that alone. With 20 s
+  between nodes, each then spent 30 s of a clone slot on failed attempts, and the long test of slow clones missed its 6 minutes, on
+  release 0.1.0 too. It had only run at a tenth of its scale. Now a destination node passes the factor on to its other tablets, and
+  the whole test takes 312 s. A factor for the node alone was rejected: fast clones would reset it before a slow one succeeds.
 
 ## One repair per tablet stalled loads
 

@@ -12,5 +12,6 @@ record RepairContext(
     ReplicaPlacer placer,
     NodeCommands nodeCommands,
     CloneLimiter cloneLimiter,
+    CloneTimeouts cloneTimeouts,
     DivergenceTracker divergence,
     PinRegistry pins) {}

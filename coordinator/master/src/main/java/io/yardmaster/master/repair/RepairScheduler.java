@@ -64,7 +64,6 @@ public final class RepairScheduler {
 
   private final Map<TabletKey, TabletRepair> runningRepairs = new HashMap<>();
 
-  private final Map<TabletKey, Integer> cloneTimeoutCounts = new HashMap<>();
   private final Map<TabletKey, Move> interruptedMoves = new HashMap<>();
 
   private int runningMoveCount;
@@ -81,6 +80,7 @@ public final class RepairScheduler {
             placer,
             nodeCommands,
             new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
+            new CloneTimeouts(),
             new DivergenceTracker(term),
             new PinRegistry(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
@@ -94,7 +94,7 @@ public final class RepairScheduler {
     Partition partition = term.getImage().partitions().get(partitionId);
     if (partition == null) {
       interruptedMoves.remove(key);
-      cloneTimeoutCounts.remove(key);
+      context.cloneTimeouts().removeTablet(key);
       requestedTablets.remove(key);
       return;
     }
@@ -239,7 +239,6 @@ public final class RepairScheduler {
             context,
             key,
             move,
-            cloneTimeoutCounts.getOrDefault(key, 0),
             RepairPlanner::planStep,
             result -> {
               if (move != null) {
@@ -257,10 +256,8 @@ public final class RepairScheduler {
 
   private void finishRepair(TabletKey key, TabletRepair.Result result) {
     runningRepairs.remove(key);
-    switch (result) {
-      case FINISHED -> cloneTimeoutCounts.remove(key);
-      case CLONE_TIMED_OUT -> cloneTimeoutCounts.merge(key, 1, Integer::sum);
-      case RETRY_LATER -> {}
+    if (result == TabletRepair.Result.FINISHED) {
+      context.cloneTimeouts().removeTablet(key);
     }
     checkIfRequested(key);
     // The tablet is in no queue during the delay, which a new request cuts short.

@@ -1,6 +1,5 @@
 package io.yardmaster.master.repair;
 
-import com.google.common.collect.Comparators;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.RepairStep.Add;
@@ -54,11 +53,6 @@ import org.slf4j.LoggerFactory;
 final class TabletRepair implements RepairPlanner.NodeView {
   private static final Logger logger = LoggerFactory.getLogger(TabletRepair.class);
 
-  private static final Duration MAX_CLONE_TIMEOUT = Duration.ofHours(6);
-
-  private static final Duration MIN_CLONE_TIMEOUT = Duration.ofSeconds(10);
-  private static final long ASSUMED_CLONE_BYTES_PER_SECOND = 2 << 20;
-
   /** After this many steps the tablet yields to others. */
   private static final int MAX_STEP_COUNT = 32;
 
@@ -70,15 +64,13 @@ final class TabletRepair implements RepairPlanner.NodeView {
   /** How a repair ended. */
   enum Result {
     FINISHED,
-    RETRY_LATER,
-    CLONE_TIMED_OUT
+    RETRY_LATER
   }
 
   private final RepairContext context;
   private final Term term;
   private final TabletKey key;
   private final @Nullable Move move;
-  private final int cloneTimeoutCount;
   private final Function<RepairPlanner, RepairStep> strategy;
   private final Consumer<Result> callback;
   private final Set<Long> refusingNodeIds = new HashSet<>();
@@ -91,13 +83,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
       RepairContext context,
       TabletKey key,
       @Nullable Move move,
-      int cloneTimeoutCount,
       Function<RepairPlanner, RepairStep> strategy,
       Consumer<Result> callback) {
     this.context = context;
     this.key = key;
     this.move = move;
-    this.cloneTimeoutCount = cloneTimeoutCount;
     this.strategy = strategy;
     this.callback = callback;
     term = context.term();
@@ -325,14 +315,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       Clone clone, Partition partition, Tablet tablet, TabletObservation observation) {
     long sourceNodeId = clone.source().nodeId();
     long destinationNodeId = clone.destination().nodeId();
-    // No reply reveals the clone bandwidth, so the timeout doubles each time that it was too short.
     long sizeBytes = observation.findInfo(clone.source()).orElseThrow().getSizeBytes();
-    Duration timeout =
-        Comparators.min(
-            MIN_CLONE_TIMEOUT
-                .plusSeconds(sizeBytes / ASSUMED_CLONE_BYTES_PER_SECOND)
-                .multipliedBy(1L << Math.min(cloneTimeoutCount, 12)),
-            MAX_CLONE_TIMEOUT);
     CloneReplicaRequest.Builder command =
         CloneReplicaRequest.newBuilder()
             .setTabletId(tablet.id())
@@ -340,8 +323,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             .setVersion(clone.version())
             .setSourceAddress(term.getImage().getNode(sourceNodeId).getAddress())
             .setSourceNodeId(sourceNodeId)
-            .setSourceReplicaId(clone.source().id())
-            .setTimeoutMillis(timeout.toMillis());
+            .setSourceReplicaId(clone.source().id());
     cloneDestinationId = clone.destination().id();
     context
         .cloneLimiter()
@@ -350,17 +332,33 @@ final class TabletRepair implements RepairPlanner.NodeView {
             destinationNodeId,
             clone.destination().isVoting(),
             () ->
-                term.callNode(
-                    term.newRequest(destinationNodeId).setCloneReplica(command),
-                    timeout.plus(NodeCommands.TIMEOUT),
-                    reply -> {
-                      cloneDestinationId = 0;
-                      context.cloneLimiter().release(sourceNodeId, destinationNodeId);
-                      context
-                          .nodeCommands()
-                          .raiseCompactionLimit(destinationNodeId, partition, key.bucket());
-                      continueAfterReply(destinationNodeId, reply);
-                    }));
+                sendClone(
+                    partition,
+                    command,
+                    context.cloneTimeouts().createAttempt(key, destinationNodeId, sizeBytes)));
+  }
+
+  private void sendClone(
+      Partition partition, CloneReplicaRequest.Builder command, CloneTimeouts.Attempt attempt) {
+    long nodeId = attempt.destinationNodeId();
+    long startNanos = term.nanoTime();
+    term.callNode(
+        term.newRequest(nodeId)
+            .setCloneReplica(command.setTimeoutMillis(attempt.timeout().toMillis())),
+        attempt.timeout().plus(NodeCommands.TIMEOUT),
+        reply -> {
+          cloneDestinationId = 0;
+          if (reply.getStatus() == Status.TIMEOUT) {
+            context.cloneTimeouts().recordTimeout(attempt);
+          } else if (reply.getStatus() == Status.OK) {
+            context
+                .cloneTimeouts()
+                .recordSuccess(attempt, Duration.ofNanos(term.nanoTime() - startNanos));
+          }
+          context.cloneLimiter().release(command.getSourceNodeId(), nodeId);
+          context.nodeCommands().raiseCompactionLimit(nodeId, partition, key.bucket());
+          continueAfterReply(nodeId, reply);
+        });
   }
 
   private void continueAfterReply(long nodeId, Reply reply) {
@@ -369,7 +367,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       refusingNodeIds.add(nodeId);
     }
     if (reply.getStatus() == Status.TIMEOUT) {
-      callback.accept(Result.CLONE_TIMED_OUT);
+      callback.accept(Result.RETRY_LATER);
     } else {
       observeReplicas();
     }

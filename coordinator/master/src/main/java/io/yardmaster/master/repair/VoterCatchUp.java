@@ -43,7 +43,6 @@ final class VoterCatchUp {
               context,
               tablet.getKey(),
               /* move= */ null,
-              /* cloneTimeoutCount= */ 0,
               planner -> planner.planVoterCatchUp(tablet.getValue()),
               _ -> {
                 runningTablets.remove(tablet.getKey());
