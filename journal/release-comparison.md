@@ -103,3 +103,23 @@ Rowset counts were level, at no more than 30. The cache's hit rate was 0.73, and
 The release has no percentiles. We had raised the nodes' heap from 128 MiB for both builds, expecting that the nodes would then survive its overload, but 77, 98 and 86
 processes ran out of memory. It refused 8,000 to 13,500 load attempts and 5,400 to 6,500 queries in each run. Two runs were stopped after 265 s, during the check of their answers.
 In the third, the check reported tables as unreadable, because some tablets had no live replica.
+
+## Load latency on small data (G16)
+
+c8b77d1d, `--profile customer --seed 5102 --loads-per-minute 4000,20000 --warm-up-seconds 42 --seconds 24 --drain-seconds 10`. Steal time was 514, 1, 7 for the release and 227, 1, 4
+for c8b77d1d, so the ratios leave out the first pair.
+
+| Loads a minute | Build | Loads | Query p99 | Cores | Rowsets per load | Highest rowset count |
+|---|---|---|---|---|---|---|
+| 4,000 | Release | 99 / 397, 28 / 120, 30 / 90 | 140, 32, 29 | 2.7-3.2 + 8.4-10.0 | 90-93 | 33, 75, 35 |
+| | c8b77d1d | 28 / 110, 23 / 62, 22 / 70 | 23, 18, 20 | 3.1-3.8 + 4.3-4.8 | 48-49 | 22, 23, 20 |
+| 20,000 | Release | 236 / 830, 109 / 304, 110 / 351 | 154, 71, 81 | 4.3-4.5 + 13.6-14.7 | 63-67 | 99, 116, 118 |
+| | c8b77d1d | 24 / 109, 27 / 103, 27 / 98 | 25, 26, 27 | 4.7-5.0 + 8.1-8.6 | 36 | 130, 132, 131 |
+
+The goal of 0.5 is **missed at 4,000**, with ratios of 0.81 / 0.52 and 0.73 / 0.78. It is met at 20,000, with 0.24 / 0.34 and 0.25 / 0.28. All twelve windows passed the test
+for level rowset counts, but at 20,000 the highest count of c8b77d1d still grew by 7 to 10 in the second half. Unshrunk loads and shared version counters were not run.
+
+| Phases of the third run | Prepare | Parse | Forward | Rate limiter | Queue | Write | Commit | Publish |
+|---|---|---|---|---|---|---|---|---|
+| 4,000 | 1.7 / 7 | 0.2 / 1 | 0.8 / 8 | 0 / 0 | 2.2 / 22 | 4.1 / 19 | 3.7 / 10 | 5.3 / 19 |
+| 20,000 | 2.1 / 9 | 0.2 / 1 | 0.8 / 6 | 0 / 69 | 1.6 / 19 | 4.8 / 21 | 4.0 / 18 | 7.7 / 28 |
