@@ -11,7 +11,7 @@ checker.
 tests/acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The script's header lists the thirteen parts and what they need. The [fifth check](#runs-of-the-fifth-check) is the
+The script's header lists the thirteen parts and what they need. The [sixth check](#runs-of-the-sixth-check) is the
 latest.
 
 ## Pages and their checks
@@ -29,18 +29,18 @@ A name in code font is a part. Reference pages are sampled: not every sentence h
 | deployment | Bootstrap, secret files and `/api/ready` (`security`, `monitoring`). Empty voters create no cluster (`commands`). | The release archive, systemd, load balancers, several machines |
 | engine | Only through the answers of queries (`answers`). | Its interfaces and limits |
 | journal | Elections, membership, observers, and old, empty, torn, damaged and full disks; a recovering voter while another is silent (`three-voters`, `five-voters`). `force-recovery` (`monitoring`). Nodes refuse the old epoch once the first heartbeats have ended (`refusals`). | A label index above 64 MiB; other log lines; the duration of a failover |
-| loading | Every reply, order, two-phase commit, input forms and most headers and endpoints (`three-voters`, `answers`, `statements`). Exhausted load memory and expired pre-commits (`refusals`). | Connectors, `lz4`, the shares of load memory, version throttling, HTTP connection limits |
+| loading | Every reply, order, two-phase commit, input forms and most headers and endpoints (`three-voters`, `answers`, `statements`). Exhausted load memory and expired pre-commits (`refusals`). | Connectors, `lz4`, the shares of load memory, version throttling, the limit of pre-committed rowsets, HTTP connection limits |
 | manifest | Every line type is written from the page and adopted. An export is read the same way. Unknown fields and versions are refused (`cut-over`). | Racks, the recycle bin, replica states and `credentials` |
 | monitoring | A real Prometheus fires 13 alerts for their faults, under load, and 11 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Two thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
 | operations | Adding, decommissioning, dropping, moving the master and draining (`three-voters`, `five-voters`, `answers`). Listings and refused removals (`statements`). `KILL` and relief of full disks (`refusals`). | Racks, the balance of 5% and 10%, `drain_timeout`, exit statuses |
 | performance | Nothing. | Every figure |
-| queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, the start rate of exports, concurrent large sorts, memory limits and cancellation (`refusals`). | Shuffles of large inputs, hedging rates, fairness between users, the 6 s of retries for memory, TPC-H |
+| queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, the start rate of exports, concurrent large sorts, a large join of windows, memory limits and cancellation (`refusals`). | Shuffles of large inputs, split and paced scans, hedging rates, fairness between users, the 6 s of retries for memory, TPC-H |
 | recovery | All journals are lost under load, and restored from an older manifest (`answers`), also before and after a cut-over is final, with pre-commits of both kinds (`finalization`). | Most rows of "What is kept and what is lost"; adding a later partition |
-| result-cache | Maintained answers on all key models under faults (`cached-answers`); counters (`statements`). | Eviction, time windows, large partitions, and that a peer's entry is copied |
+| result-cache | Maintained answers, medians, look-ups and pruning by ranges on all key models under faults (`cached-answers`); counters (`statements`). | Eviction, time windows, large partitions, and that a peer's entry is copied |
 | security | TLS on the client and peer ports, wrong secrets and certificates, password forms, host patterns, roles, login throttling, both logs, and no clear password in any file (`security`). Privileges (`answers`). | The refusal to start on other addresses than loopback; a wrong storage token; that the cluster secret is never sent; the hash parameters |
 | settings | The page equals the command's output; unknown and invalid values are refused (`commands`). | The effect of most settings |
 | simulator | Eight seeds pass, and a seed repeats its trace exactly (`commands`). | Its models and rules |
-| sql, tables | About 100 statements in `statements.txt`, and `SHOW CREATE TABLE` (`statements`). Random queries, conversions and DDL races (`answers`). Key models under faults (`three-voters`). | Most functions and limits; the expiry of dynamic partitions |
+| sql, tables | About 100 statements in `statements.txt`, and `SHOW CREATE TABLE` (`statements`). Random queries, conversions and DDL races (`answers`). Key models under faults (`three-voters`). `overwrite_rejects_loads` (`refusals`). | Most functions and limits; the expiry of dynamic partitions |
 | storage-node | Recovery after kills, the exit on a failed write, and quotas (`three-voters`, `five-voters`, `refusals`). The lock, a damaged checkpoint and invalid settings (`commands`). | Damaged data blocks; its limits |
 | limits, upgrading, connectors | Nothing, except the limits that other rows name. | Feature level 1 and mixed releases, which only the project's `RollingUpgradeTest` covers |
 
@@ -71,6 +71,64 @@ size limit or a quota), large tables or clusters, and every figure about speed.
 | A coordinator drains | A streaming load succeeds across SIGTERM and `DROP FOLLOWER`. After a refused removal, the coordinator serves again. |
 | Query overload is refused | Each query of 300 connections gets the right answer or error 1041. |
 | Privileges, limits, error numbers, RECOVER | 148 assertions from the guides' sentences. |
+
+## Runs of the sixth check
+
+It covers the changes since `94e6ffb`. The five promises had not changed. It adds medians, look-ups and range filters to `cached-answers`,
+eleven statements for new SQL, a large join and the load fence. All thirteen parts ran, up to three at a time, on a shared 8-core VM at load
+averages of 15 to 38. A commit names the production code. `2770869` and `0625624` differ from `b2417e1` in how a snapshot file is opened, and the
+latter also in clone timeouts.
+
+| Commit | Part | Seconds | Counts | Result |
+|---|---|---|---|---|
+| `490265f` | `statements` | 25 | 184 assertions | Passed |
+| `490265f` | `cached-answers` | 106 | 19,828 assertions | Passed |
+| `490265f` | `refusals` | 634 | | **Stopped** because of (a) |
+| `b2417e1` | `three-voters` | 390 | 35 faults, 10,858 load attempts, 4 streamed loads, 17,364 answers | Passed, but see (b). The corrected checker **fails** this history. |
+| `b2417e1` | `five-voters` | 311 | 29 faults, 6,475 load attempts, 54 streamed loads, 24,831 answers | Passed, before (b) |
+| `b2417e1` | `three-voters` | 341 | 35 faults, 10,302 load attempts, 57 streamed loads, 13,477 answers; all 15 corruptions reported | Passed |
+| `b2417e1` | `five-voters` | 356 | 29 faults, 5,884 load attempts, 65 streamed loads, 18,297 answers | Passed |
+| `b2417e1` | `export` | 93 | 4,712 load attempts, 1,327 keyed writes, 3,106 answers | Passed |
+| `b2417e1` | `cached-answers` | 86 | 20,834 assertions, 61 replacements | Passed |
+| `b2417e1` | `disks` | 55 | 46 assertions, 502 loads | Passed |
+| `b2417e1` | `finalization` | 164 | 53 assertions, 341 loads | Passed |
+| `b2417e1` | `answers` | 184 | 7,230 queries, 94,407 values, 2,991 racing loads; recovery kept all 904 loads | Passed, but see (c) |
+| `b2417e1` | `cut-over` | 79 | 56 assertions, 486 loads | Passed |
+| `b2417e1` | `monitoring` | 176 | 75 assertions, 951 loads | Passed |
+| `b2417e1` | `refusals` | 354 | 73 assertions, 2,572 loads | Passed |
+| `b2417e1` | `security` | 38 | 70 assertions, 286 loads | Passed |
+| `b2417e1` | `statements` | 14 | 184 assertions, 80 loads | Passed |
+| `b2417e1` | `commands` | 150 | 22 assertions | **Failed** by finding 2 |
+| `2770869` | `commands` | 144 | 23 assertions, 82 loads | Passed |
+| `0625624` | `three-voters` | 272 | 35 faults, 9,901 load attempts, 54 streamed loads, 17,657 answers; all 15 corruptions reported | Passed |
+| `0625624` | `export` | 127 | 5,625 load attempts, 1,270 keyed writes, 2,706 answers | Passed |
+| `0625624` | `disks` | 69 | 46 assertions, 553 loads | Passed |
+| `0625624` | `answers` | 170 | 5,430 queries, 2,848 racing loads, 419 refusals under overload; recovery kept all 472 loads | Passed |
+
+The additions have not run against a build with a deliberate defect. They check answers, and do not assert that a partition was pruned or that the join spilled.
+
+### Findings of the sixth check
+
+Neither lost data or gave a wrong answer. The model that ran the check wrote both fixes.
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | **A cached `COUNT(DISTINCT)` failed with error 1037** if the dictionaries of all partitions together exceeded the query's memory, although the guide promises a fallback. It was found by reading the code. | Fixed in `490265f`: it then takes one answer for each partition. |
+| 2 | **Five of the simulator's first eight seeds failed.** Since `f8b906c`, writing a snapshot needed the default file system. Real processes were not affected. | Fixed in `2770869` |
+
+Other suspicions from reading were wrong. On `c164149` with one coordinator, about 3,800 random queries between writes gave the same rows with and without the cache. So that
+shared builds met concurrent loads, four readers compared 2,216 answers on tables of 360,000 rows with a formula, and all were right. Six kinds of join, windows and `DISTINCT`
+on 1.2 million rows spilled 987 MB with right counts, and timeouts and errors in windows left no memory or permit held. These scripts were not kept.
+
+### Corrections of the sixth check
+
+Twice a change of the product had silently weakened the check. Only its printed counts showed that.
+
+| | Problem | The check now |
+|---|---|---|
+| a | An export waits for three minutes before its refusal, and the client gave up after 45 s. | Starts the 40 exports together, and waits 240 s. The assertions are the same, and other clients are checked during the wait too. |
+| b | Since a label of another table fails the load, a sender of large loads retried such a label forever. Both senders stalled within 30 s. | Takes the next label, and fails a history whose second half has no streamed load. |
+| c | Under query overload all 600 queries were answered, so no refusal was checked. | Repeats the burst without the result cache. |
 
 ## Runs of the fifth check
 
@@ -125,7 +183,7 @@ The project's long fault tests ran too, and none failed:
 | 1 | **Recovery recycled acknowledged loads without a finding.** An export lists a temporary partition as dropped. If it was installed afterwards, recovery brought the replaced partition back, and left the new one with all later loads in the recycle bin, to be purged. A nightly backup during a nightly `INSERT OVERWRITE` suffices. A later `RECOVER` had the same effect. It was found by reading the encoder. | Fixed in `4ecc98b`: `RISK RESTORED_PARTITION` stops the recovery. The nodes cannot tell whether a partition was installed, so the operator decides, as for `UNKNOWN_PARTITION`. The reviewer wrote this fix. |
 | 2 | `SHOW FRONTENDS` lacked the documented column `CutOverFinal`. | Fixed in `8151302` |
 | 3 | The guides called `INSERT OVERWRITE` unsupported, and said that nothing spills. The check of replacements therefore follows the commit's message and tests. | Documented in `517f9fe` |
-| 4 | `LABEL_EXISTS` also advises `CLEAN LABEL` for a pre-committed label, which that statement does not release. | Open. The message names the state, and its other advice works. |
+| 4 | `LABEL_EXISTS` also advises `CLEAN LABEL` for a pre-committed label, which that statement does not release. | Fixed in `6782bc1` |
 | 5 | `yardmaster_admission_rejections_total` was absent until the first rejection, so `increase()` missed the first burst. | Fixed in `4c094f2`, by the reviewer |
 
 ### Changed expectations

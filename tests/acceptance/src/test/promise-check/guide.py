@@ -248,10 +248,14 @@ def check_admission():
             outcomes.append(1041 if error.args[0] == 1041 else str(error)[:200])
 
     connections = [connect(0) for _ in range(300)]
-    map_concurrently(
-        lambda index: [run_query(connections[index], index * 2 + offset) for offset in range(2)],
-        range(len(connections)),
-    )
+    # One cache entry answers all bounds, so only the uncached queries overload the nodes.
+    for is_cached in True, False:
+        for connection in connections:
+            connection.query(f"SET enable_result_cache = {is_cached}")
+        map_concurrently(
+            lambda index: [run_query(connections[index], index * 2 + offset) for offset in (0, 1)],
+            range(len(connections)),
+        )
     print("admission", dict(collections.Counter(outcomes)))
     check_equal("other outcomes under overload", set(outcomes) - {"correct", 1041}, set())
     run_query(root, 1000)
