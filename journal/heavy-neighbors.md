@@ -121,3 +121,15 @@ long, so it did not reach the merges of 25 loads. Pacing the chunks was not trie
   synced every 4 MiB. That cause is inferred from the timing.
 - **`large-in-list`** takes 10 ms a request once its plan is cached, in four parts of 2 to 3 ms. That is below the CPU limiter's allowance, and a shorter allowance
   would charge only half of it. 100 such requests queue for five carriers. **Any request of a few milliseconds on enough connections does the same.**
+
+## After all changes
+
+c8b77d1, seed 7102, 40 s each in this order, on a quiet host. Load p99 and panel p99:
+
+| None | Analysts, 125 a second | `string-searches` | `large-in-list` | `large-views` | Large DDL | Bulk loads, 690,000 rows a second |
+|---|---|---|---|---|---|---|
+| 53, 19 | 147, 125 | 38, 14 | 84, 68 | 106, 37 | **179**, 25 | **254**, 24 |
+
+Two still miss 150 ms. Beside large DDL the commit phase has a p99 of 126 ms, and no other more than 46, which fits the one-step replay of a million replicas.
+Beside bulk loads the shared disk writes 500 to 600 MB a second, and commit and publish have p99s of 84 and 79. The slowest load took 866 ms in the first
+four seconds, and 156 in the other 36. The nodes may still have been dropping the previous scenario's replicas; no run separated the two.

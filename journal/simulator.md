@@ -87,3 +87,6 @@ resending had been safe.
 
 Journaling the rejection would not help, since the other attempt can follow it. A rejection after a retry is now an unknown outcome, and the client
 repeats the commit. That seed passes with the fix; the others were not run again.
+
+Seeds 200,001 to 300,000 then had no violation on 565145a. Writing snapshots through `Path.toFile` broke the simulator's in-memory file system soon
+afterwards, for half an hour, because that change ran only its own module's tests.
