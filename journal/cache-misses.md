@@ -95,3 +95,15 @@ The pacer's target was 78 ms meanwhile, against 26 afterwards, so it allowed 16 
 Owners would triple the memory, and so save at most that same node core. They would also save two thirds of the sweeps, which were 6.5% of the coordinators'
 samples, or 0.1 cores. They would save no build, since peers copy those. In return two of three panels would take another hop, the hottest table's 18% of the panels would
 have one coordinator, and each failure would be a cold start for a third of the tables. So entries stay on every coordinator.
+
+## Ten minutes on large data
+
+Two runs of c8b77d1 on the same 32-core VM, with default node options and `stale_rowset_retention=30s`. Neither had a violation.
+
+| Seed | Steal time | Loads, p50 / p99 | Panels |
+|---|---|---|---|
+| 7101 | 5.6 cores on average, up to 13 | 36 / 340 | 8 / 98 |
+| 7106 | None | 18 / 49 | 4 / 33 |
+
+The first missed G13. Its disk reads stayed near zero, and its latency followed the steal time: load p50 was 113 ms in the fourth minute, and 16 in the last,
+when the host was quiet. We ran the second to test that explanation.

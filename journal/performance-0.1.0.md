@@ -48,7 +48,7 @@ compaction, load p99 at 60,000 was 319 to 420 in six windows of 15 s.
 
 ![Latency by load rate, rowset counts over time, and latency through a failover](performance-0.1.0.png)
 
-`benchmark/plot-runs` draws these from the files of `--output`.
+That release's `benchmark/plot-runs` draws these from the files of `--output`.
 
 ## Faults and bursts
 
