@@ -98,3 +98,14 @@ needs about 500 bytes a panel, or 6 GB for ten minutes at the goal. It checked 6
 In the main job on large data (94e6ffb, 2.9 coordinator cores), the three coordinators together spent 0.09 cores on the `deltas` threads, 0.17 on
 advances and 0.04 on compactions. That is about 65 microseconds for each of 4,700 changed rows a second, or 3 for each entry that it changes.
 An advance's profile is flat. Merging sorted runs without decoding them might halve it, which is a tenth of a core, and was not built.
+
+## One coordinator against three
+
+c8b77d1 on large data with `--coordinator-cores 4`, seed 7103, 60 s of warm-up and 12 s for each rate. Both runs reached their time limit before any higher rate.
+
+| Coordinators | Panels sent a second | Answered | Panel p99, ms | Load p99 |
+|---|---|---|---|---|
+| 1 | 3,000; 5,000 | 2,996; 4,148 | 52; 2,522 | 62; 1,077 |
+| 3 | 9,000; 15,000 | 9,049; 14,432 | 607; 683 | 212; 328 |
+
+A lone coordinator also handles every load, which may explain a ratio above three. Panels that saturate it delay those loads.

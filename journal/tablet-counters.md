@@ -81,3 +81,14 @@ The workload now draws each partition's buckets, and has 1,690 such transactions
 | Reports are compared with the partition's lowest tablet version | **0** |
 
 Other paths to repair probably hide the last one, so `ReportComparatorTest` covers it.
+
+## Both layouts against the release
+
+0625624 on `local`, on an otherwise almost idle 8-core VM: seed 7107, 30 s of warm-up, three alternating runs of 15 s, no violation. Load p50 / p99 in ms.
+
+| Loads a minute | Release | Shared | Per tablet |
+|---|---|---|---|
+| 1,000 | 19 / 45, 15 / 38, 15 / 46 | 19 / 53, 15 / 40, 17 / 35 | 15 / 50, 16 / 39, 17 / 39 |
+| 4,000 | 23 / 68, 16 / 77, 17 / 57 | 18 / 55, 16 / 39, 20 / 74 | 17 / 42, 18 / 68, 18 / 50 |
+
+The ranges overlap. With at most 16 buckets, tablet counters save only a sixth of the rowsets. This comparison has not run on `customer` or on drawn shapes.
