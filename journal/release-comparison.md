@@ -123,3 +123,25 @@ for level rowset counts, but at 20,000 the highest count of c8b77d1d still grew 
 |---|---|---|---|---|---|---|---|---|
 | 4,000 | 1.7 / 7 | 0.2 / 1 | 0.8 / 8 | 0 / 0 | 2.2 / 22 | 4.1 / 19 | 3.7 / 10 | 5.3 / 19 |
 | 20,000 | 2.1 / 9 | 0.2 / 1 | 0.8 / 6 | 0 / 69 | 1.6 / 19 | 4.8 / 21 | 4.0 / 18 | 7.7 / 28 |
+
+## Drawn shapes with new seeds (G17)
+
+06256240, `--profile customer --drawn-shape --seed N --warm-up-seconds 36 --seconds 24 --drain-seconds 10`, one run each. Cells with two figures have the release's first.
+
+| Seed | Placement | Loads arrive in | Loads, release | Loads, 06256240 | Ratio of p99 | Query p99 | Ad hoc p99 | Steal time |
+|---|---|---|---|---|---|---|---|---|
+| 7311 | Default | 61% of 9 s | 338 / 2,420 | 82 / 233 | 0.10 | 350, 83 | 431, 94 | 319, 201 |
+| 7312 | Random | 20% of 6 s | 400 / 845 | 224 / 410 | 0.49 | 191, 184 | 270, 220 | 48, 1 |
+| 7313 | Random | 79% of 2 s | 276 / 644 | 24 / 71 | 0.11 | 180, 23 | 184, 41 | 2, 1 |
+| 7314 | Random | 48% of 7 s | 1,031 / 2,017 | 227 / 624 | 0.31 | 520, 208 | 494, 375 | 5, 2 |
+| 7315 | Default | 35% of 2 s | 76 / 198 | 63 / 198 | 1.00 | 47, 25 | 52, **85** | 1, 1 |
+| 7316 | Random | 19% of 8 s | 945 / 2,034 | 438 / 1,204 | 0.59 | 412, 274 | 499, 470 | 220, 223 |
+| 7317 | Random | 14% of 7 s | 1,004 / 1,675 | 915 / 1,378 | 0.82 | 308, **330** | 436, **1,304** | 164, 115 |
+| 7318 | Random | 14% of 2 s | 441 / 938 | Not run: time limit | | 278 | 371 | 99 |
+
+The geometric mean of the seven pairs is **0.36, which misses the goal** of 0.33. It depends on the first pair, whose host was busy: without that it is 0.45.
+No shape's load or query p99 is both 20% and 10 ms worse, but the ad hoc queries alone are in two. No run was repeated.
+
+With random placement and short bursts, load p99 remains at 0.4 to 1.4 s. The rate limiter's p99 is 0 there, and the write, the commit and the publication are
+all slow, which suggests that a burst saturates the VM. Rowset counts failed the test for level counts on 7314, 7315 and 7317 with both builds, and on 7313 with
+06256240 alone, at a highest count of 11. A window has as few as three bursts.
