@@ -40,7 +40,7 @@ class RollingUpgradeTest {
   /** Small, so that each release reads the other's snapshots, from its disk and from the master. */
   private static final int SNAPSHOT_ENTRY_COUNT = 30;
 
-  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 2";
+  private static final String RAISE_LEVEL = "ALTER SYSTEM SET FEATURE LEVEL 3";
 
   private LoadedCluster loaded;
   private LocalCluster cluster;
@@ -93,7 +93,7 @@ class RollingUpgradeTest {
     voters.subList(1, 3).forEach(voter -> restartVoter(voter, cluster::startMember));
     assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("1");
     client.executeSql(RAISE_LEVEL);
-    assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("2");
+    assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("3");
 
     assertThat(table.selectIds(client)).containsExactly(1L);
     assertThat(ProbeTable.commitLoad(client, transactionId)).contains("commit successfully");
@@ -161,7 +161,7 @@ class RollingUpgradeTest {
     startWithPreviousRelease(voter);
     Polling.requireWithin(
         TIMEOUT, voter + " to exit", () -> !cluster.getProcess(voter).isRunning());
-    assertThat(voter.logFile()).content(UTF_8).contains("formatVersion=2");
+    assertThat(voter.logFile()).content(UTF_8).contains("formatVersion=3");
     restartVoter(voter, cluster::startMember);
   }
 

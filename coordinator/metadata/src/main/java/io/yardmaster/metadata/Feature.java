@@ -94,7 +94,10 @@ public enum Feature {
   COORDINATOR_ALERTS(2),
 
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
-  METADATA_DIGEST(2);
+  METADATA_DIGEST(2),
+
+  /** The journal has an identity, by which its members refuse the members of another journal. */
+  JOURNAL_IDENTITY(3);
 
   private final int level;
 
