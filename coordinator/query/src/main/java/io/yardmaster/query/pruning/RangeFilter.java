@@ -20,11 +20,14 @@ public final class RangeFilter {
   private static final int MAX_FILTER_COUNT = 3;
 
   private final Column column;
+  private final boolean isDistributionColumn;
   private final List<Expr> conjuncts;
   private final BoundsMatcher matcher;
 
-  private RangeFilter(Column column, int columnIndex, List<Expr> scanConjuncts) {
+  private RangeFilter(Table table, Column column, int columnIndex, List<Expr> scanConjuncts) {
     this.column = column;
+    this.isDistributionColumn =
+        table.definition().getDistribution().getColumnIdsList().contains(column.getColumnId());
     this.conjuncts =
         scanConjuncts.stream()
             .filter(conjunct -> ColumnUsage.usesColumn(conjunct, index -> index == columnIndex))
@@ -48,7 +51,7 @@ public final class RangeFilter {
         .filter(index -> !partitionColumnIds.contains(columns.get(index).getColumnId()))
         .sorted(Comparator.comparing(index -> Types.isInteger(columns.get(index).getType())))
         .limit(MAX_FILTER_COUNT)
-        .map(index -> new RangeFilter(columns.get(index), index, conjuncts))
+        .map(index -> new RangeFilter(table, columns.get(index), index, conjuncts))
         .toList();
   }
 
@@ -61,7 +64,10 @@ public final class RangeFilter {
     return switch (matchRange(range)) {
       case NONE -> null;
       case UNKNOWN -> scan;
-      case ALL -> scan.withoutConjuncts(conjuncts);
+      // The range holds for one version. A cache entry outlives it, so its view must keep the
+      // conjuncts that exclude the pruned buckets.
+      case ALL ->
+          isDistributionColumn && scan.hasPrunedBuckets() ? scan : scan.withoutConjuncts(conjuncts);
     };
   }
 

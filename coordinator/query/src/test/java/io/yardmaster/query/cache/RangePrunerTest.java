@@ -18,6 +18,9 @@ import io.yardmaster.query.testing.ExecutorFixture;
 import io.yardmaster.query.testing.FakeDeltaSource;
 import io.yardmaster.query.testing.Plans;
 import io.yardmaster.query.testing.TestWarehouse;
+import io.yardmaster.resultcache.store.ResultCache;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -33,6 +36,7 @@ class RangePrunerTest {
   private static final int DAY_COUNT = 180;
   private static final int BUCKET_COUNT = 2;
   private static final long SECONDS_PER_DAY = 86_400;
+  private static final long PANE_START = 1_800_000_000;
   private static final long LAST_NOON = getMidnight(DAY_COUNT - 1) + SECONDS_PER_DAY / 2 + 7;
 
   private final TestWarehouse warehouse = new TestWarehouse();
@@ -44,7 +48,7 @@ class RangePrunerTest {
               LongStream.range(1, DAY_COUNT).mapToObj(TestWarehouse::createKey).toList()),
           List.of(ID),
           BUCKET_COUNT);
-  private final ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
+  private ExecutorFixture fixture = new ExecutorFixture(warehouse, Settings.DEFAULTS);
 
   @BeforeEach
   void loadRows() {
@@ -94,6 +98,73 @@ class RangePrunerTest {
 
     assertThat(runQuery(week))
         .contains("prunedPartitions=172 maintainedPartitions=7 scannedPartitions=1 ");
+  }
+
+  @Test
+  void nextPaneCoversBucketsThatAnImpliedEqualityPruned() {
+    fixture =
+        new ExecutorFixture(
+            warehouse, Settings.DEFAULTS.with(ResultCache.VERIFIED_ROWS_PER_SECOND, "0"));
+    Table readings = buildPanesOfOnlyHub();
+
+    for (long endSecond = PANE_START - 930; endSecond < PANE_START + 900; endSecond += 900) {
+      for (int run = 0; run < 4; run++) {
+        runQuery(createPanel(readings, endSecond));
+      }
+      fixture.advanceClock(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  void verifierAcceptsEntriesBuiltUnderAnImpliedEquality() {
+    Table readings = buildPanesOfOnlyHub();
+    for (int run = 0; run < 4; run++) {
+      runQuery(createPanel(readings, PANE_START - 1_830));
+    }
+    for (long hub = 2; hub < 10; hub++) {
+      warehouse.loadRow(readings, 0L, hub, hub, PANE_START - 1_900);
+    }
+    runQuery(createPanel(readings, PANE_START - 1_830));
+
+    fixture.advanceClock(Duration.ofMinutes(10));
+
+    assertThat(fixture.alerts).isEmpty();
+  }
+
+  /** Builds panes while the range of HUB implies the equality that prunes, then adds other hubs. */
+  private Table buildPanesOfOnlyHub() {
+    Table readings =
+        warehouse.createTable(
+            "readings",
+            List.of(TestWarehouse.DAY),
+            TestWarehouse.createRanges(List.of(TestWarehouse.createKey(1L))),
+            List.of(HUB),
+            BUCKET_COUNT);
+    warehouse.loadRow(readings, 0L, 1L, 1L, PANE_START);
+    warehouse.loadRow(readings, 1L, 1L, 1L, PANE_START);
+    warehouse.setRowCountStatistics(2_000_000);
+    Expr isPositive = compareColumn(HUB, "greater", 0);
+    for (int run = 0; run < 2; run++) {
+      runQuery(sumWeights(scanTable(readings, isPositive)));
+    }
+    for (int run = 0; run < 4; run++) {
+      runQuery(
+          createPanel(readings, PANE_START - 1_830, isPositive, compareColumn(HUB, "equal", 1)));
+    }
+    fixture.advanceClock(Duration.ofSeconds(30));
+    for (long hub = 2; hub < 10; hub++) {
+      warehouse.loadRow(readings, 0L, hub, hub, PANE_START);
+    }
+    return readings;
+  }
+
+  /** The time is an expression, so that no range prunes by it. */
+  private static LogicalPlan createPanel(Table table, long endSecond, Expr... conditions) {
+    Expr time = createCall("multiply", Plans.createColumn(TIME), Plans.createConstant(1L));
+    List<Expr> conjuncts = new ArrayList<>(List.of(conditions));
+    conjuncts.add(createCall("greater_or_equal", time, Plans.createConstant(endSecond - 900)));
+    conjuncts.add(createCall("less", time, Plans.createConstant(endSecond)));
+    return sumWeights(scanTable(table, conjuncts.toArray(Expr[]::new)));
   }
 
   @Test

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares random maintained entries with a fresh scan, one at a time and at a limited rate. A
- * difference means a defect that may affect any entry, so it drops them all.
+ * difference means a defect that may affect any entry, so it drops them all. The scan reads all
+ * buckets, so that it does not repeat a defect in the pruning.
  */
 final class EntryVerifier {
   private static final Logger logger = LoggerFactory.getLogger(EntryVerifier.class);
@@ -58,7 +59,7 @@ final class EntryVerifier {
     }
     CacheEntry entry = entries.get(environment.random().nextInt(entries.size()));
     PartitionTablets tablets = entry.findTablets(environment.newestImage().get());
-    long scanCost = tablets == null ? 0 : tablets.estimateScanCost();
+    long scanCost = tablets == null ? 0 : tablets.withAllBuckets().estimateScanCost();
     scheduleTask(
         Duration.ofSeconds(scanCost / rowsPerSecond),
         () -> {
@@ -79,7 +80,7 @@ final class EntryVerifier {
             state ->
                 state.isEmpty()
                     ? completedFuture(false)
-                    : compareWithScan(state.get().getViewState(), tablets, image));
+                    : compareWithScan(state.get().getViewState(), tablets.withAllBuckets(), image));
   }
 
   private CompletableFuture<Boolean> compareWithScan(

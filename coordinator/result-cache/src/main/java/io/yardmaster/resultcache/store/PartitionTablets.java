@@ -1,6 +1,7 @@
 package io.yardmaster.resultcache.store;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Partition;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,6 +16,11 @@ public record PartitionTablets(Partition partition, IntList buckets) {
 
   /** A scan of up to this many rows keeps about one core of one node busy. */
   static final long ROWS_PER_STEP = 100_000;
+
+  PartitionTablets withAllBuckets() {
+    return new PartitionTablets(
+        partition, IntList.of(Batch.createRowRange(0, partition.layout().getBucketCount())));
+  }
 
   long getVersion() {
     return partition.visibleVersion();
