@@ -9,6 +9,7 @@ import io.yardmaster.engine.expression.FunctionRegistry;
 import io.yardmaster.engine.expression.ScalarFunction;
 import io.yardmaster.engine.function.BuiltInFunctions;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorFunctions {
   private static final ImmutableList<ScalarFunction> FUNCTIONS =
-      Arrays.stream(JsonModification.values())
-          .map(JsonModification::createFunction)
+      Stream.concat(
+              Arrays.stream(JsonModification.values()).map(JsonModification::createFunction),
+              Stream.of(RegexpFunctions.REWRITE_PATTERN))
           .collect(ImmutableList.toImmutableList());
 
   private static final ImmutableSet<String> NAMES =

@@ -73,6 +73,8 @@ public final class FunctionResolver {
       case "json_extract", "json_keys", "json_remove" ->
           JsonFunctionResolver.resolveExtraction(name, arguments);
       case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
+      case "regexp_like", "regexp_extract", "regexp_replace" ->
+          RegexpFunctions.resolveCall(name, arguments);
       case "field" -> resolveField(checkArgumentCount(name, arguments, 2, Integer.MAX_VALUE));
       case "elt" ->
           selectByIndex(
