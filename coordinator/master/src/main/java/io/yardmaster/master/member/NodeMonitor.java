@@ -87,9 +87,13 @@ public final class NodeMonitor {
   /** Returns whether a node's replicas must move: it is decommissioning, or dead for too long. */
   public boolean isDraining(long nodeId) {
     StorageNode node = term.getImage().nodes().get(nodeId);
+    return node == null || node.getDecommissioning() || isExpired(nodeId);
+  }
+
+  /** Returns whether a node's rows count as lost: it is dropped, or dead for its grace period. */
+  public boolean isExpired(long nodeId) {
     NodeHeartbeat heartbeat = heartbeats.get(nodeId);
-    return node == null
-        || node.getDecommissioning()
+    return !term.getImage().nodes().containsKey(nodeId)
         || (heartbeat != null && heartbeat.isDeadFor(gracePeriod));
   }
 }

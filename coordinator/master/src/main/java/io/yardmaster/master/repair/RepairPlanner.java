@@ -59,6 +59,9 @@ record RepairPlanner(
     /** Returns whether the node has refused a command of this repair. */
     boolean hasRefused(long nodeId);
 
+    /** Returns whether the node is dropped, or has been dead for its grace period. */
+    boolean isExpired(long nodeId);
+
     /** Returns whether this tablet's replica should leave the node. */
     boolean isDraining(long nodeId);
 
@@ -134,8 +137,7 @@ record RepairPlanner(
   /** Returns whether {@code replica} is unobserved, on a node that has not been given up. */
   private boolean mayReturn(Replica replica) {
     long nodeId = replica.nodeId();
-    return !observation.responses().containsKey(nodeId)
-        && (nodes.isAlive(nodeId) || !nodes.isDraining(nodeId));
+    return !observation.responses().containsKey(nodeId) && !nodes.isExpired(nodeId);
   }
 
   /**
@@ -187,7 +189,7 @@ record RepairPlanner(
                       observation.getContiguousVersion(replica)
                           == write.getTabletVersion(observation.bucket()) - 1)
               .findFirst();
-      if (destination.isPresent()) {
+      if (destination.isPresent() && !mayQuarantineOnlyCopy()) {
         return streamWritableReplicas()
             .filter(replica -> !observation.responses().containsKey(replica.nodeId()))
             .<RepairStep>map(replica -> new Quarantine(replica, "it may hold discarded rows"))
@@ -196,6 +198,19 @@ record RepairPlanner(
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether only an unobserved replica may hold a rowset that nobody has discarded. */
+  private boolean mayQuarantineOnlyCopy() {
+    return streamWritableReplicas()
+            .anyMatch(replica -> !observation.responses().containsKey(replica.nodeId()))
+        && unfinishedWrites.stream()
+            .filter(write -> !write.transaction().getLostRowsDiscarded())
+            .anyMatch(
+                write ->
+                    streamWritableReplicas()
+                        .flatMap(replica -> observation.findInfo(replica).stream())
+                        .allMatch(info -> write.isMissingFrom(observation.bucket(), info)));
   }
 
   private Optional<RepairStep> findQuarantine(Replica replica) {

@@ -149,6 +149,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
+  public boolean isExpired(long nodeId) {
+    return context.nodes().isExpired(nodeId);
+  }
+
+  @Override
   public boolean isDraining(long nodeId) {
     return context.nodes().isDraining(nodeId) || (move != null && move.sourceNodeId() == nodeId);
   }

@@ -134,15 +134,14 @@ public final class TransactionManager {
     } else if (status.getState() != TransactionState.COMMITTED) {
       refuseRequest.accept("state=%s, expected COMMITTED".formatted(status.getState()));
     } else {
-      monitor.checkRowsLost(
+      monitor.findDiscardRefusal(
           status,
-          isLost -> {
-            if (isLost) {
+          refusal -> {
+            if (refusal.isEmpty()) {
               term.propose(
                   JournalRecord.newBuilder().setDiscardLostRowsTxnId(txnId), _ -> onSuccess.run());
             } else {
-              refuseRequest.accept(
-                  "each tablet has a replica that holds them, or whose node may return. Start or decommission the dead backends");
+              refuseRequest.accept(refusal.get());
             }
           });
     }

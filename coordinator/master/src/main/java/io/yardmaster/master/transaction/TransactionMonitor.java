@@ -77,17 +77,30 @@ public final class TransactionMonitor {
                     .map(tablet -> observation.describeRows(status, tablet))));
   }
 
-  /** Calls back with whether a tablet has lost every copy of the transaction's rowset. */
-  void checkRowsLost(TransactionStatus transaction, Consumer<Boolean> callback) {
+  /** Calls back with the reason why no rows of {@code transaction} may be discarded, if any. */
+  void findDiscardRefusal(TransactionStatus transaction, Consumer<Optional<String>> callback) {
     observeTablets(
         locateTablets(List.of(transaction), term.getImage()),
         _ -> false,
         observation -> {
           Set<Long> expiredNodeIds = listExpiredNodeIds();
-          callback.accept(
+          List<TabletCopies> lostTablets =
               observation
                   .countCopies(transaction)
-                  .anyMatch(tablet -> isLost(tablet, expiredNodeIds)));
+                  .filter(tablet -> isLost(tablet, expiredNodeIds))
+                  .toList();
+          callback.accept(
+              lostTablets.isEmpty()
+                  ? Optional.of(
+                      "each tablet has a replica that holds them, or whose node may return. Start the dead backends, or wait for dead_node_grace_period")
+                  : observation
+                      .findPrecommitWithoutCopy(
+                          lostTablets.stream()
+                              .filter(tablet -> !tablet.unobservedNodeIds().isEmpty())
+                              .toList())
+                      .map(
+                          "the dead backends may also hold the only copy of %s. Start them, or abort that transaction first"
+                              ::formatted));
         });
   }
 
@@ -205,12 +218,8 @@ public final class TransactionMonitor {
     return tablet.copyCount() == 0 && expiredNodeIds.containsAll(tablet.unobservedNodeIds());
   }
 
-  /** Returns the dead nodes that are past their grace period or decommissioning. */
   private Set<Long> listExpiredNodeIds() {
-    return Set.copyOf(
-        Sets.filter(
-            term.getImage().nodes().keySet(),
-            nodeId -> !nodes.isAlive(nodeId) && nodes.isDraining(nodeId)));
+    return Set.copyOf(Sets.filter(term.getImage().nodes().keySet(), nodes::isExpired));
   }
 
   private static TabletLocations locateTablets(

@@ -1,5 +1,6 @@
 package io.yardmaster.master.transaction;
 
+import com.google.common.collect.ListMultimap;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.TabletLayout;
@@ -62,6 +63,21 @@ record TransactionObservation(
 
   Optional<TabletCopies> findTabletWithoutCopy(TransactionStatus transaction) {
     return countCopies(transaction).filter(tablet -> tablet.copyCount() == 0).findFirst();
+  }
+
+  /** Describes pre-committed rows in {@code tablets} that no observed replica holds, if any. */
+  Optional<String> findPrecommitWithoutCopy(List<TabletCopies> tablets) {
+    ListMultimap<Long, UnfinishedWrite> writes = UnfinishedWrite.indexByPartition(image);
+    for (TabletCopies tablet : tablets) {
+      for (UnfinishedWrite write : writes.get(tablet.partition().id())) {
+        if (write.isPrecommitted()
+            && write.includesBucket(tablet.bucket())
+            && countTabletCopies(write, tablet.partition(), tablet.bucket()).copyCount() == 0) {
+          return Optional.of(describeRows(write.transaction(), tablet));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   String describeRows(TransactionStatus transaction, TabletCopies tablet) {
