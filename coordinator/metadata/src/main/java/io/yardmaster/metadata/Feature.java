@@ -96,6 +96,9 @@ public enum Feature {
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2),
 
+  /** A new user has an id, to which its sessions and incidents belong. */
+  ACCOUNT_IDS(3),
+
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3);
 

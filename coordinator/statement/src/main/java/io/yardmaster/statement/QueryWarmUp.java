@@ -88,7 +88,12 @@ final class QueryWarmUp {
 
   private void replayQuery(SampledQuery query) {
     Session session =
-        new Session(0, new Identity(query.getUser(), "localhost"), variables, admission, () -> {});
+        new Session(
+            0,
+            Identity.of(cluster.metadata().getImage(), query.getUser(), "localhost"),
+            variables,
+            admission,
+            () -> {});
     StatementRequest request =
         new StatementRequest(
             SqlText.tokenize(query.getSql()),

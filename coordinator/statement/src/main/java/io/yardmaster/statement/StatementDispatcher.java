@@ -72,6 +72,7 @@ final class StatementDispatcher {
       throw new YardmasterException(
           ErrorCode.SYNTAX_ERROR, "The parameter marker ? is valid only in a prepared statement");
     }
+    context.getIdentity().checkAccountExists(context.getImageWithoutBarrier());
     sessionStatements.applyVariableHints(context);
     // A query drops its trees once it is planned; other statements keep them while they run.
     if (context.getText().isQuery()) {

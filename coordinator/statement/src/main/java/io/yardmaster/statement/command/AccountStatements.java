@@ -9,6 +9,7 @@ import com.google.common.base.Enums;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Grant;
@@ -32,6 +33,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,6 +112,9 @@ public final class AccountStatements {
         host);
     Account.Builder user =
         Account.newBuilder().setName(Clauses.decodeNameOrString(name.user)).setHost(host);
+    if (context.getImage().supports(Feature.ACCOUNT_IDS)) {
+      user.setId(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    }
     if (statement.passwordClause() != null) {
       user.putAllCredentials(passwords.encodePassword(statement.passwordClause()));
     }

@@ -56,6 +56,7 @@ public final class Incidents {
                 .setEndTimeMillis(System.currentTimeMillis())
                 .setCoordinator(cluster.settings().get(CoordinatorSettings.NAME))
                 .setUser(identity.user())
+                .setAccountId(identity.accountId())
                 .setClientHost(identity.host())
                 .setId(truncateText(incident.getId(), MAX_NAME_LENGTH))
                 .setDatabase(truncateText(incident.getDatabase(), MAX_NAME_LENGTH))
@@ -127,7 +128,9 @@ public final class Incidents {
   private static boolean matchesRequest(Incident incident, ListIncidentsRequest request) {
     return (!request.hasDatabase() || request.getDatabase().equals(incident.getDatabase()))
         && (!request.hasId() || request.getId().equals(incident.getId()))
-        && (!request.hasUser() || request.getUser().equals(incident.getUser()));
+        && (!request.hasUser()
+            || (request.getUser().equals(incident.getUser())
+                && request.getAccountId() == incident.getAccountId()));
   }
 
   private IncidentLog getLog(Incident.Kind kind) {

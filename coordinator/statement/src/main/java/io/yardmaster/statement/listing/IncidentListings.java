@@ -27,7 +27,7 @@ public record IncidentListings(StatementContext context, Incidents incidents) {
                 syntax.profile == null ? Incident.Kind.FAILED_LOAD : Incident.Kind.QUERY_PROFILE)
             .setMaxCount(MAX_ROW_COUNT);
     if (!context.getIdentity().hasGlobalPrivilege(context.getImage(), Privilege.ADMIN_PRIV)) {
-      request.setUser(context.getIdentity().user());
+      request.setUser(context.getIdentity().user()).setAccountId(context.getIdentity().accountId());
     }
     if (syntax.databaseClause() != null) {
       request.setDatabase(TableName.decodeDatabaseName(syntax.databaseClause().qualifiedName()));

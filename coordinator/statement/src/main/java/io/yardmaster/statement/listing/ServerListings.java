@@ -149,11 +149,7 @@ public final class ServerListings {
                 sessions.listSessions().stream()
                     .filter(
                         session ->
-                            seesAll
-                                || session
-                                    .getIdentity()
-                                    .user()
-                                    .equals(context.getIdentity().user()))
+                            seesAll || session.getIdentity().hasSameAccount(context.getIdentity()))
                     .map(session -> new Row(session, session.findRunningText())));
   }
 
@@ -170,7 +166,8 @@ public final class ServerListings {
         show.all == null ? List.of(accounts.getUser(userName)) : accounts.listUsers();
     Listing<Account> listing =
         new Listing<Account>()
-            .addText("UserIdentity", user -> new Identity(user.getName(), user.getHost()))
+            .addText(
+                "UserIdentity", user -> new Identity(user.getName(), user.getHost(), user.getId()))
             .addText("Password", user -> hasPassword(user) ? "Yes" : "No")
             .addText("Roles", user -> String.join(",", user.getRoleNamesList()));
     return addGrantColumns(listing, user -> accounts.getEffectiveGrants(user.getName()))

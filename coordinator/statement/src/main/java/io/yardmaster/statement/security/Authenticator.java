@@ -152,7 +152,8 @@ public final class Authenticator {
 
     private Login(MetadataImage image, String user, InetAddress address) {
       identity =
-          new Identity(
+          Identity.of(
+              image,
               Ascii.truncate(user, MAX_USER_NAME_LENGTH, "..."),
               InetAddresses.toAddrString(address));
       Optional<Account> account =

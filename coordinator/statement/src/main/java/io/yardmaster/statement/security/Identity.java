@@ -5,6 +5,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.Grant;
 import java.util.List;
 
@@ -13,10 +14,31 @@ import java.util.List;
  * DROP USER apply to open connections.
  *
  * @param host the client's IP address
+ * @param accountId distinguishes the account from others that had or will have its name
  */
-public record Identity(String user, String host) {
+public record Identity(String user, String host, long accountId) {
   /** In place of a database or table name: all of them. */
   public static final String ALL = "";
+
+  /** Returns the identity of the account that has the name {@code user} in {@code image}. */
+  public static Identity of(MetadataImage image, String user, String host) {
+    return new Identity(
+        user, host, AccountDirectory.of(image).findUser(user).map(Account::getId).orElse(0L));
+  }
+
+  public boolean hasSameAccount(Identity other) {
+    return user.equals(other.user) && accountId == other.accountId;
+  }
+
+  /** Throws {@code ACCESS_DENIED} if the account has been dropped. */
+  public void checkAccountExists(MetadataImage image) {
+    if (!hasAccount(image)) {
+      throw createError(
+          ErrorCode.ACCESS_DENIED,
+          "Access denied for user %s: the account was dropped after this connection logged in",
+          this);
+    }
+  }
 
   public boolean hasPrivilege(
       MetadataImage image, Privilege privilege, String database, String table) {
@@ -81,7 +103,14 @@ public record Identity(String user, String host) {
   }
 
   private List<Grant> getGrants(MetadataImage image) {
-    return AccountDirectory.of(image).getEffectiveGrants(user);
+    return hasAccount(image) ? AccountDirectory.of(image).getEffectiveGrants(user) : List.of();
+  }
+
+  private boolean hasAccount(MetadataImage image) {
+    return AccountDirectory.of(image)
+        .findUser(user)
+        .filter(account -> account.getId() == accountId)
+        .isPresent();
   }
 
   private static boolean coversName(String grantedName, String name) {

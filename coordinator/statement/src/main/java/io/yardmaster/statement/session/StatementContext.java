@@ -135,7 +135,9 @@ public final class StatementContext implements AutoCloseable {
   /** Returns the statement's snapshot. The first call takes the read barrier (S8). */
   public MetadataImage getImage() {
     if (image == null) {
-      image = awaitResult(cluster.metadata().awaitReadBarrier());
+      MetadataImage current = awaitResult(cluster.metadata().awaitReadBarrier());
+      getIdentity().checkAccountExists(current);
+      image = current;
     }
     return image;
   }

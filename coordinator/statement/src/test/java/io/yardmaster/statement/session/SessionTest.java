@@ -20,7 +20,7 @@ class SessionTest {
           new Admission(
               Settings.DEFAULTS, new SimpleMeterRegistry(), clock, /* heapBytes= */ 1 << 20);
       Session first =
-          new Session(1, new Identity("root", "localhost"), defaults, admission, () -> {});
+          new Session(1, new Identity("root", "localhost", 0), defaults, admission, () -> {});
       Session second = new Session(2, first.getIdentity(), defaults, admission, () -> {});
       first.setVariables(large);
 

@@ -56,6 +56,35 @@ class AuthenticationTest {
   }
 
   @Test
+  void droppedUsersConnectionDoesNotBelongToANewAccountOfItsName() throws SQLException {
+    root.executeSql("CREATE USER " + user);
+    String url = "jdbc:mariadb://%s/".formatted(TestDatabase.getAddress(1));
+    try (Connection oldConnection = DriverManager.getConnection(url, user, "")) {
+      executeSql(oldConnection, "SET enable_profile = true");
+      executeSql(oldConnection, "SELECT 'private text'");
+      assertThat(oldConnection.createStatement().executeQuery("SHOW QUERY PROFILE").next())
+          .isTrue();
+
+      root.executeSql("DROP USER " + user);
+      root.executeSql("CREATE USER %s IDENTIFIED BY 'new'".formatted(user));
+      root.executeSql("GRANT SELECT_PRIV ON %s.* TO %1$s".formatted(user));
+
+      assertFailsWith(1142, () -> executeSql(oldConnection, "SET PASSWORD = PASSWORD('old')"));
+      assertFailsWith(1142, () -> executeSql(oldConnection, "SHOW TABLES FROM " + user));
+      assertFailsWith(1142, () -> executeSql(oldConnection, "SELECT 1"));
+    }
+    try (Connection newConnection = DriverManager.getConnection(url, user, "new")) {
+      executeSql(newConnection, "SHOW TABLES FROM " + user);
+      assertThat(
+              newConnection
+                  .createStatement()
+                  .executeQuery("SHOW QUERY PROFILE WHERE Statement LIKE '%private text%'")
+                  .next())
+          .isFalse();
+    }
+  }
+
+  @Test
   void keepsPasswordsOutOfErrorsAndTheAuditLog() throws Exception {
     root.executeSql(
         "/* %s */ CREATE USER '%s' IDENTIFIED BY 'hidden-text'".formatted("x".repeat(5_000), user));
