@@ -25,6 +25,7 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.DeletePredicate;
 import java.time.Instant;
@@ -165,6 +166,12 @@ public final class LoadService {
   }
 
   private LoadLabel createLabel(LoadRequest request) {
-    return LoadLabel.newBuilder().setLabel(request.label()).setAttemptId(random.nextLong()).build();
+    Database database = context.getImage().catalog().databases().get(request.table().databaseId());
+    return LoadLabel.newBuilder()
+        .setLabel(request.label())
+        .setAttemptId(random.nextLong())
+        .setDatabaseName(database == null ? "" : database.name())
+        .setTableName(request.table().name())
+        .build();
   }
 }

@@ -3,6 +3,7 @@ package io.yardmaster.ingest.group;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.proto.LoadLabel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,9 +77,17 @@ final class LoadGroup {
     return !full
         && overlapsPartitions(queued.load().getPartitionIds())
         && getSchema().equals(queued.load().schema())
+        && hasSameTargetName(queued.load().label())
         && isSecondPhase() == queued.load().isSecondPhase()
         && hasNewKeyTime() == (queued.load().newKeyTime() != null)
         && (!retried || partitionIds.equals(queued.load().getPartitionIds()));
+  }
+
+  /** A load that resolved an outdated name must not fail one with the current name. */
+  private boolean hasSameTargetName(LoadLabel label) {
+    LoadLabel first = getFirstLoad().load().label();
+    return first.getTableName().equals(label.getTableName())
+        && first.getDatabaseName().equals(label.getDatabaseName());
   }
 
   /** Keeps a later, smaller load from overtaking the one that did not fit. */
