@@ -17,8 +17,12 @@ import io.yardmaster.ingest.transaction.LoadCommitter;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
+import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.LoadLabel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -35,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Load implements AutoCloseable {
 
+  private static final int WIDENED_SLICE_ROW_COUNT = 64;
+
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
   interface EndListener {
@@ -43,7 +49,6 @@ public final class Load implements AutoCloseable {
 
   private final LoadRequest request;
   private final LoadLabel label;
-  private final RowConverter converter;
   private final PartitionRouter router;
   private final TransactionContext context;
   private final KeyLookup lookup;
@@ -51,7 +56,6 @@ public final class Load implements AutoCloseable {
   private final LoadMemory memory;
   private final EndListener endListener;
   private final long startNanos;
-  private final RowBuffer buffer;
   private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
@@ -60,6 +64,10 @@ public final class Load implements AutoCloseable {
   private final CommitOptions ownCommitOptions;
 
   private final LongSet partitionIds = new LongOpenHashSet(2);
+  private RowConverter converter;
+  private RowBuffer buffer;
+  private long removedRowCount;
+  private long streamedRowCount;
   private long tabletCount;
   private @Nullable CheckedStream stream;
   private long prepareNanos;
@@ -170,6 +178,7 @@ public final class Load implements AutoCloseable {
             lookup.rejectNewKeys(
                 rule, request.partitionNames(), rows, selection, createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
+    removedRowCount += selection.getRemovedCount();
     deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));
     // Only a group merges all rows of a load in order, and so can complete a rewritten key.
     if (stream != null || request.commitOptions().twoPhase()) {
@@ -177,21 +186,59 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /**
+   * Appends a column that was added to the table to the input columns. Earlier rows get its
+   * default.
+   *
+   * @param table the load's table, with {@code column} as its last one
+   */
+  public void addColumn(Table table, ColumnDefinition column) {
+    if (stream != null) {
+      // All chunks of a rowset have the same columns (W1).
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "Column %s was added after the load had written rows without it. Retry the load"
+              .formatted(column.getName()));
+    }
+    PartitionedRows earlierRows = buffer.takeRows();
+    converter = converter.withColumn(table, column);
+    buffer = new RowBuffer(converter.getSchema());
+    earlierRows
+        .batches()
+        .forEach(
+            (partitionId, rows) -> {
+              // In slices, because a long default can make the rows much larger.
+              for (int start = 0; start < rows.getRowCount(); start += WIDENED_SLICE_ROW_COUNT) {
+                Batch slice =
+                    rows.slice(
+                        start, Math.min(rows.getRowCount(), start + WIDENED_SLICE_ROW_COUNT));
+                int rowCount = slice.getRowCount();
+                bufferRows(
+                    partitionId,
+                    slice.appendColumns(
+                        Batch.of(rowCount, converter.repeatDefault(column, rowCount))));
+              }
+            });
+  }
+
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
+    PartitionedRows rows = buffer.takeRows();
+    RowAccounting.checkRowCounts(
+        converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
     long parseNanos = context.getElapsedNanos(startNanos);
     CompletableFuture<LoadResult> result =
         stream == null
             ? committer.commitLoad(
                 new BufferedLoad(
                     converter.getSchema(),
-                    buffer.takeRows(),
+                    rows,
                     label,
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
                     newKeyRule.isPresent() ? localStartTime : null,
                     hasConcurrentArrivals))
-            : stream.commit(buffer.takeRows(), label, this::createDeadline);
+            : stream.commit(rows, label, this::createDeadline);
     memory.finishInput();
     return endWith(
         result.thenApply(
@@ -235,7 +282,9 @@ public final class Load implements AutoCloseable {
       if (stream == null) {
         stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
       }
-      stream.writeRows(buffer.takeRows(), this::createDeadline);
+      PartitionedRows chunk = buffer.takeRows();
+      stream.writeRows(chunk, this::createDeadline);
+      streamedRowCount += chunk.getRowCount();
     }
     buffer.appendRows(partitionId, rows);
     memory.setBufferBytes(buffer.getByteCount());

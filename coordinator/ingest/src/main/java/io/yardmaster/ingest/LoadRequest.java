@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,22 @@ public record LoadRequest(
           ErrorCode.INVALID_ARGUMENT,
           "Invalid label=%s, expected %s".formatted(label, LABEL_PATTERN));
     }
+  }
+
+  /** Returns this request with {@code column} of {@code widerTable} as its last input column. */
+  public LoadRequest withColumn(Table widerTable, ColumnDefinition column) {
+    return new LoadRequest(
+        widerTable,
+        user,
+        label,
+        Stream.concat(columns.stream(), Stream.of(column)).toList(),
+        partial,
+        partitionNames,
+        targetPartitionIds,
+        timeZone,
+        strict,
+        timeout,
+        commitOptions);
   }
 
   /** Starts a request for all columns that are not hidden, with a random label. */

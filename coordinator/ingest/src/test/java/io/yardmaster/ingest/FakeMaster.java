@@ -263,7 +263,10 @@ final class FakeMaster implements MasterClient, MetadataView {
   @Override
   public CompletableFuture<MetadataImage> awaitImage(
       Predicate<MetadataImage> condition, Duration timeout) {
-    return awaitReadBarrier();
+    return condition.test(getImage())
+        ? awaitReadBarrier()
+        : CompletableFuture.failedFuture(
+            new YardmasterException(ErrorCode.TIMEOUT, "no such image"));
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 
 /** The values of the header {@code compress_type}. */
 public enum Compression {
@@ -46,7 +45,7 @@ public enum Compression {
               .setDecompressConcatenated(true)
               .get();
       case BZ2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
-      case LZ4 -> new FramedLZ4CompressorInputStream(input, /* decompressConcatenated= */ true);
+      case LZ4 -> new ConcatenatedLz4InputStream(input);
       case DEFLATE -> new ConcatenatedZlibInputStream(input);
     };
   }

@@ -4,6 +4,8 @@ import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.InputFormat.Csv;
@@ -55,6 +57,7 @@ final class CsvRowReader {
     long recordCount = 0;
     for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
       long lineNumber = lines.getLineNumber();
+      row.setAbsorbedLineCount(0);
       try {
         if (lineNumber <= format.skippedLineCount()) {
           checkSkippedLine(line);
@@ -81,6 +84,7 @@ final class CsvRowReader {
           throw new YardmasterException(
               ErrorCode.INVALID_DATA, "Line %d: %s".formatted(lineNumber, e.getReason()), e);
         }
+        MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), e.getReason());
         consumer.rejectRow(lineNumber, e.getReason(), line.toString());
       }
     }
@@ -123,6 +127,7 @@ final class CsvRowReader {
       throws IOException {
     long firstLineNumber = lines.getLineNumber();
     StringBuilder record = new StringBuilder(firstLine);
+    int possibleRowCount = hasAllSeparators(firstLine) ? 1 : 0;
     String reason = "a quote is never closed; set escape:none if a backslash before it is data";
     try {
       while (record.length() <= TextRow.MAX_BYTES) {
@@ -133,7 +138,10 @@ final class CsvRowReader {
         }
         String line = nextLine.toString();
         record.append(terminator).append(line);
+        possibleRowCount += hasAllSeparators(line) ? 1 : 0;
         if (parser.closesQuote(line)) {
+          row.setAbsorbedLineCount(
+              possibleRowCount > 1 ? lines.getLineNumber() - firstLineNumber : 0);
           if (parser.parseRecord(record.toString(), values)) {
             return;
           }
@@ -146,6 +154,10 @@ final class CsvRowReader {
     throw new YardmasterException(
         ErrorCode.INVALID_DATA,
         "Lines %d to %d: %s".formatted(firstLineNumber, lines.getLineNumber(), reason));
+  }
+
+  private boolean hasAllSeparators(String line) {
+    return Iterables.size(Splitter.on(format.columnSeparator()).split(line)) >= fieldIndexes.length;
   }
 
   private void fillRow(Text line, boolean quoted, boolean firstRecord) throws InvalidRowException {

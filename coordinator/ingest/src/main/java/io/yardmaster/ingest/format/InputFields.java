@@ -1,15 +1,18 @@
 package io.yardmaster.ingest.format;
 
 import com.google.common.base.CharMatcher;
+import io.yardmaster.engine.type.TextCodec;
+import io.yardmaster.engine.type.Types;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * The fields that a load expects in each row.
  *
  * @param explicit whether the client listed the names; otherwise they are the table's columns
  * @param targets where each field is stored
- * @param ignoresDeleteMarker whether the table has a delete marker that the load does not supply
+ * @param ignoresDeleteMarker whether the load supplies no delete marker to the table
  */
 public record InputFields(
     List<String> names, boolean explicit, List<Target> targets, boolean ignoresDeleteMarker) {
@@ -26,6 +29,18 @@ public record InputFields(
   /** Returns whether senders for Doris or StarRocks mark a deleted row with this field. */
   public static boolean isDeleteMarker(String name) {
     return name.equalsIgnoreCase("__DORIS_DELETE_SIGN__") || name.equalsIgnoreCase("__op");
+  }
+
+  /** Returns whether {@code value} of a delete marker field deletes its row. */
+  public static boolean marksDeletion(String value) {
+    return value.strip().equalsIgnoreCase("delete")
+        || Objects.equals(TextCodec.parseExact(value, Types.BOOLEAN), true);
+  }
+
+  /** Returns why a row is rejected whose field {@code name} marks it as deleted. */
+  public static String describeIgnoredDeletion(String name) {
+    return "the key %s marks the row as deleted, but the load does not read it; for a UNIQUE KEY table, supply __DORIS_DELETE_SIGN__ with the header hidden_columns or columns; other tables take no deletions"
+        .formatted(name);
   }
 
   int getCount() {

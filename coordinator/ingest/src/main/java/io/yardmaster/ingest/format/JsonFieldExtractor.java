@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
-import com.google.common.collect.ImmutableSet;
 import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
@@ -32,22 +31,23 @@ final class JsonFieldExtractor {
   private static final int MAX_COMPARED_KEY_LENGTH = 256;
   private static final int MIN_SIMILAR_NAME_LENGTH = 4;
   private static final LevenshteinDistance TWO_EDITS = new LevenshteinDistance(2);
-  private static final ImmutableSet<String> DELETE_VALUES = ImmutableSet.of("1", "true", "delete");
 
   private static final class TrieNode {
     final Map<Step, TrieNode> children = new HashMap<>();
     final List<Integer> fieldIndexes = new ArrayList<>(1);
   }
 
-  private final InputFields fields;
+  private final RowConsumer consumer;
   private final boolean matchesByName;
   private final TrieNode root = new TrieNode();
   private final TextRow row;
   private final List<String> unknownKeys = new ArrayList<>();
   private final Map<String, int[]> similarFieldsByKey = new HashMap<>();
+  private InputFields fields;
   private @Nullable String rejectionReason;
 
-  JsonFieldExtractor(InputFields fields, List<JsonPath> paths) {
+  JsonFieldExtractor(InputFields fields, List<JsonPath> paths, RowConsumer consumer) {
+    this.consumer = consumer;
     this.fields = fields;
     matchesByName = paths.isEmpty();
     row = new TextRow(fields.getCount());
@@ -88,6 +88,20 @@ final class JsonFieldExtractor {
   private @Nullable TrieNode findMember(TrieNode node, String key) {
     TrieNode child = node.children.get(new Member(key));
     return child == null ? node.children.get(toStep(key)) : child;
+  }
+
+  private @Nullable TrieNode resolveKey(String key) {
+    RowConsumer.ResolvedField field = consumer.resolveKey(key).orElse(null);
+    if (field == null) {
+      return null;
+    }
+    fields = field.fields();
+    row.growTo(fields.getCount());
+    similarFieldsByKey.clear();
+    TrieNode node = new TrieNode();
+    node.fieldIndexes.add(field.index());
+    root.children.put(toStep(key), node);
+    return node;
   }
 
   private void visitValue(JsonParser parser, @Nullable TrieNode node) throws IOException {
@@ -143,6 +157,9 @@ final class JsonFieldExtractor {
     if (parser.isExpectedStartObjectToken()) {
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         TrieNode child = findMember(node, key);
+        if (child == null && node == root && matchesByName) {
+          child = resolveKey(key);
+        }
         if (child == null
             && unknownKeys.size() < MAX_TRACKED_UNKNOWN_KEYS
             && key.length() <= MAX_COMPARED_KEY_LENGTH) {
@@ -165,11 +182,8 @@ final class JsonFieldExtractor {
   private void checkIgnoredMember(String key, JsonParser parser) throws IOException {
     if (fields.ignoresDeleteMarker()
         && InputFields.isDeleteMarker(key)
-        && DELETE_VALUES.contains(parser.getText())) {
-      rejectionReason =
-          ("the key %s marks the row as deleted, but the load does not read it; supply"
-                  + " __DORIS_DELETE_SIGN__ with the header hidden_columns or columns")
-              .formatted(key);
+        && InputFields.marksDeletion(parser.getText())) {
+      rejectionReason = InputFields.describeIgnoredDeletion(key);
     }
   }
 

@@ -50,4 +50,11 @@ public record JsonPath(List<Step> steps) {
     }
     return new JsonPath(List.copyOf(steps));
   }
+
+  public List<String> getMemberNames() {
+    return steps.stream()
+        .filter(Member.class::isInstance)
+        .map(step -> ((Member) step).name())
+        .toList();
+  }
 }

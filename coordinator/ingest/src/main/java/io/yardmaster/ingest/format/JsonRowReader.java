@@ -50,7 +50,7 @@ final class JsonRowReader {
     }
     this.format = format;
     this.consumer = consumer;
-    extractor = new JsonFieldExtractor(fields, format.paths());
+    extractor = new JsonFieldExtractor(fields, format.paths(), consumer);
     // An array can be a row itself only if the paths index into it.
     arraysHoldRows =
         format.stripOuterArray()

@@ -47,17 +47,9 @@ final class QuotedRecordParser {
   }
 
   /** Returns whether {@code line}, which starts within quotes, ends outside them. */
-  boolean closesQuote(String line) {
-    Character escape = quoting.escape();
-    boolean closed = false;
-    for (int i = 0; i < line.length(); i++) {
-      if (escape != null && line.charAt(i) == escape) {
-        i++;
-      } else if (line.charAt(i) == quoting.enclose()) {
-        closed = !closed;
-      }
-    }
-    return closed;
+  boolean closesQuote(String line) throws InvalidRowException {
+    return line.indexOf(quoting.enclose()) >= 0
+        && parseRecord(quoting.enclose() + line, new ArrayList<>());
   }
 
   /** Appends the fields to {@code values}. Returns false if the record ends within quotes. */

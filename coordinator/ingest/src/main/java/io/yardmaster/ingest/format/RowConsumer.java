@@ -1,7 +1,19 @@
 package io.yardmaster.ingest.format;
 
+import java.util.Optional;
+
 /** Receives the rows of an input, in order. It ends the reading by throwing. */
 public interface RowConsumer {
+  /**
+   * The field at {@code index} of {@code fields}, which start with the reader's previous fields.
+   */
+  record ResolvedField(InputFields fields, int index) {}
+
+  /** Returns the field of a JSON key that matches none so far, if it has become a column's name. */
+  default Optional<ResolvedField> resolveKey(String key) {
+    return Optional.empty();
+  }
+
   /** The reader reuses {@code row} after this call. */
   void acceptRow(long lineNumber, TextRow row);
 

@@ -8,10 +8,11 @@ public final class TextRow {
   /** The size limit of an input row. It leaves room for defaults within a protocol frame. */
   public static final int MAX_BYTES = 4 << 20;
 
-  private final @Nullable Text[] values;
-  private final boolean[] present;
+  private @Nullable Text[] values;
+  private boolean[] present;
   private int presentCount;
   private int length;
+  private long absorbedLineCount;
 
   TextRow(int fieldCount) {
     values = new Text[fieldCount];
@@ -30,6 +31,20 @@ public final class TextRow {
   /** Returns the number of bytes in all fields. */
   public int getLength() {
     return length;
+  }
+
+  /** Returns the number of further lines if a stray quote may have joined several rows; else 0. */
+  public long getAbsorbedLineCount() {
+    return absorbedLineCount;
+  }
+
+  void setAbsorbedLineCount(long lineCount) {
+    absorbedLineCount = lineCount;
+  }
+
+  void growTo(int fieldCount) {
+    values = Arrays.copyOf(values, fieldCount);
+    present = Arrays.copyOf(present, fieldCount);
   }
 
   boolean isEmpty() {

@@ -3,12 +3,14 @@ package io.yardmaster.ingest.group;
 import com.google.common.collect.Lists;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitDecision;
 import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -50,9 +52,9 @@ final class GroupWriter {
   private CompletableFuture<CommitDecision> writeRows() {
     PartitionedRows rows = group.concatenateRows();
     if (!group.hasNewKeyTime()) {
-      Chunk chunk = encodeRows(group.getSchema(), rows);
+      Chunk.Rows chunk = encodeRows(group.getSchema(), rows);
       if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.effects().sumBounds())) {
-        return commitChunk(group.getSchema(), chunk, List.of());
+        return commitChunk(group.getSchema(), chunk, /* omittedRowCount= */ 0, List.of());
       }
     }
     return holdOtherCommits().thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
@@ -78,21 +80,29 @@ final class GroupWriter {
       throw findFailure(loads.getFirst()).orElseThrow();
     }
     return commitChunk(
-        merged.schema(), encodeRows(merged.schema(), merged.rows()), merged.readVersions());
+        merged.schema(),
+        encodeRows(merged.schema(), merged.rows()),
+        merged.omittedRowCount(),
+        merged.readVersions());
   }
 
-  private Chunk encodeRows(WriteSchema schema, PartitionedRows rows) {
+  private Chunk.Rows encodeRows(WriteSchema schema, PartitionedRows rows) {
     return Chunk.Rows.encode(
         schema, rows, context.getImage(), loads.getFirst().label().getAttemptId());
   }
 
   private CompletableFuture<CommitDecision> commitChunk(
-      WriteSchema schema, Chunk chunk, List<PartitionVersion> readVersions) {
-    List<LoadLabel> labels =
-        loads.stream()
-            .map(BufferedLoad::label)
-            .filter(label -> !failures.containsKey(label))
-            .toList();
+      WriteSchema schema,
+      Chunk.Rows chunk,
+      long omittedRowCount,
+      List<PartitionVersion> readVersions) {
+    List<BufferedLoad> writtenLoads =
+        loads.stream().filter(load -> !failures.containsKey(load.label())).toList();
+    RowAccounting.checkRowCounts(
+        writtenLoads.stream().mapToLong(load -> load.rows().getRowCount()).sum(),
+        chunk.sourceBatches().values().stream().mapToLong(Batch::getRowCount).sum(),
+        omittedRowCount);
+    List<LoadLabel> labels = Lists.transform(writtenLoads, BufferedLoad::label);
     return LoadTransaction.commitRows(context, schema, chunk, labels, readVersions, deadlineNanos);
   }
 }

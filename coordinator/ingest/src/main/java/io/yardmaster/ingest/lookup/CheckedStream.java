@@ -4,10 +4,12 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.Futures;
+import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PartitionedRows;
+import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.StreamingTransaction;
 import io.yardmaster.ingest.transaction.SumColumn;
@@ -38,6 +40,7 @@ public final class CheckedStream {
   private final CommitOptions options;
   private final ReadSet readSet;
   private final @Nullable Completion completion;
+  private final @Nullable CreatedKeys createdKeys;
 
   /** By partition id, the latest version at which {@link #readSet} is known to be valid. */
   private final Map<Long, Long> readVersions = new TreeMap<>();
@@ -57,6 +60,11 @@ public final class CheckedStream {
     this.options = options;
     readSet = newKeyRule.isPresent() ? new KeyReadSet(lookup, newKeyRule.get()) : new SumReadSet();
     transaction = new StreamingTransaction(lookup.context(), schema, options);
+    createdKeys =
+        newKeyRule
+            .filter(NewKeyRule::usesTimeAsSequence)
+            .map(rule -> new CreatedKeys(rule, lookup.memory()))
+            .orElse(null);
     completion =
         newKeyRule
             .filter(rule -> rule.findRejectionReason().isEmpty())
@@ -81,7 +89,8 @@ public final class CheckedStream {
   /** See {@link StreamingTransaction#commit}. */
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
-    try (readSet) {
+    try (readSet;
+        createdKeys) {
       PartitionedRows merged = mergeRows(lastRows, deadline);
       if (dependsOnReads) {
         return commitOnReadVersions(merged, label, deadline);
@@ -97,6 +106,9 @@ public final class CheckedStream {
 
   public void abort() {
     readSet.close();
+    if (createdKeys != null) {
+      createdKeys.close();
+    }
     transaction.abort();
     if (completion != null) {
       completion.transaction().abort();
@@ -198,7 +210,7 @@ public final class CheckedStream {
     try (StoredRows stored = new StoredRows(rule.table(), lookup.memory())) {
       readChunk(stored, rule, rows, deadline.getAsLong());
       sums.addStoredBound(rule.computeMaxBound(stored));
-      var _ = stored.mergeLoad(rule, rows);
+      var _ = StoredRows.mergeLoad(rule, rows, _ -> stored);
     }
   }
 
@@ -213,7 +225,15 @@ public final class CheckedStream {
         transaction.abort();
         transaction = target.transaction();
       }
-      return stored.mergeLoad(rule, rows);
+      if (createdKeys != null) {
+        for (Batch batch : rows.batches().values()) {
+          createdKeys.addChunk(batch, stored);
+        }
+      }
+      PartitionedRows merged = StoredRows.mergeLoad(rule, rows, _ -> stored);
+      RowAccounting.checkRowCounts(
+          rows.getRowCount(), merged.getRowCount(), stored.getOmittedRowCount());
+      return merged;
     }
   }
 

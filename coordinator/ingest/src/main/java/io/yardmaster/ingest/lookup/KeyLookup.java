@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.lookup;
 
-import com.google.common.collect.Iterables;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.MetadataView;
@@ -9,6 +10,7 @@ import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.PartitionGuard;
@@ -24,6 +26,7 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,12 +47,15 @@ public record KeyLookup(
    * current.
    *
    * @param failures by label, for the loads whose rows were left out
+   * @param omittedRowCount the rows of the other loads that were left out because they have no
+   *     effect
    */
   public record MergedLoads(
       WriteSchema schema,
       PartitionedRows rows,
       List<PartitionVersion> readVersions,
-      Map<LoadLabel, YardmasterException> failures) {}
+      Map<LoadLabel, YardmasterException> failures,
+      long omittedRowCount) {}
 
   /** Returns whether rows with {@code sumBounds} need a lookup to rule out that a SUM wraps. */
   public boolean mayOverflowSum(Map<Long, Double> sumBounds) {
@@ -77,14 +83,18 @@ public record KeyLookup(
     if (reason.isEmpty()) {
       return;
     }
+    MetadataImage current = Futures.await(context.cluster().metadata().awaitReadBarrier());
+    // Another load may have created an automatic partition. Names keep their original partitions.
+    Table table =
+        partitionNames.isEmpty()
+            ? current.catalog().findTable(rule.table().id()).orElse(rule.table())
+            : rule.table();
+    Map<Long, Batch> batches =
+        PartitionRouter.groupByExistingPartition(
+            rule.table(), table, partitionNames, rows.retainRows(selection::isSelected));
+    MetadataImage image = awaitCommittedVersions(batches.keySet(), current, deadlineNanos);
     try (StoredRows stored = new StoredRows(rule.table(), memory)) {
-      readRows(
-          stored,
-          rule,
-          partitionNames,
-          List.of(rows.retainRows(selection::isSelected)),
-          context.getImage(),
-          deadlineNanos);
+      readRows(stored, rule, batches, image, deadlineNanos);
       for (int row = 0; row < rows.getRowCount(); row++) {
         if (selection.isSelected(row) && rule.createsKey(rows, row, stored)) {
           selection.rejectRow(row, reason.get());
@@ -103,27 +113,35 @@ public record KeyLookup(
 
     RowBuffer output = new RowBuffer(firstRule.getOutputSchema());
     Map<LoadLabel, YardmasterException> failures = new HashMap<>();
-    // A temporary partition has the same keys as the one that it will replace.
-    for (Set<Long> areaIds : groupByStagingArea(partitionIds, image)) {
-      try (StoredRows stored = new StoredRows(table, memory)) {
+    List<StoredRows> areas = new ArrayList<>();
+    try {
+      Map<Long, StoredRows> storedByPartitionId = new HashMap<>();
+      // A temporary partition has the same keys as the one that it will replace.
+      for (Set<Long> areaIds : groupByStagingArea(partitionIds, image)) {
+        StoredRows stored = new StoredRows(table, memory);
+        areas.add(stored);
+        areaIds.forEach(id -> storedByPartitionId.put(id, stored));
         readRows(
             stored,
             firstRule,
             Maps.filterKeys(allRows.batches(), areaIds::contains),
             image,
             deadlineNanos);
-        for (BufferedLoad load :
-            Iterables.filter(loads, load -> areaIds.containsAll(load.getPartitionIds()))) {
-          try {
-            stored
-                .mergeLoad(createRule(table, load), load.rows())
-                .batches()
-                .forEach(output::appendRows);
-          } catch (YardmasterException e) {
-            failures.put(load.label(), e);
-          }
+      }
+      for (BufferedLoad load : loads) {
+        try {
+          StoredRows.mergeLoad(
+                  createRule(table, load),
+                  load.rows(),
+                  id -> requireNonNull(storedByPartitionId.get(id)))
+              .batches()
+              .forEach(output::appendRows);
+        } catch (YardmasterException e) {
+          failures.put(load.label(), e);
         }
       }
+    } finally {
+      areas.forEach(StoredRows::close);
     }
     return new MergedLoads(
         firstRule.getOutputSchema(),
@@ -133,13 +151,21 @@ public record KeyLookup(
                 id ->
                     createVersion(id, PartitionGuard.getLivePartition(image, id).visibleVersion()))
             .toList(),
-        failures);
+        failures,
+        areas.stream().mapToLong(StoredRows::getOmittedRowCount).sum());
   }
 
   /** Returns an image in which every version is visible that had committed before this call. */
   MetadataImage awaitCommittedVersions(Set<Long> partitionIds, long deadlineNanos) {
+    return awaitCommittedVersions(
+        partitionIds,
+        Futures.await(context.cluster().metadata().awaitReadBarrier()),
+        deadlineNanos);
+  }
+
+  private MetadataImage awaitCommittedVersions(
+      Set<Long> partitionIds, MetadataImage current, long deadlineNanos) {
     MetadataView metadata = context.cluster().metadata();
-    MetadataImage current = Futures.await(metadata.awaitReadBarrier());
     List<Partition> targets =
         partitionIds.stream().map(id -> PartitionGuard.getLivePartition(current, id)).toList();
     return Futures.await(
@@ -155,11 +181,20 @@ public record KeyLookup(
       Map<Long, Batch> batchesByPartitionId,
       MetadataImage image,
       long deadlineNanos) {
-    List<String> partitionNames =
-        batchesByPartitionId.keySet().stream()
-            .map(id -> PartitionGuard.getLivePartition(image, id).definition().getName())
-            .toList();
-    readRows(stored, rule, partitionNames, batchesByPartitionId.values(), image, deadlineNanos);
+    // One scan reads one staging area.
+    for (Set<Long> areaIds : groupByStagingArea(batchesByPartitionId.keySet(), image)) {
+      List<String> partitionNames =
+          areaIds.stream()
+              .map(id -> PartitionGuard.getLivePartition(image, id).definition().getName())
+              .toList();
+      readRows(
+          stored,
+          rule,
+          partitionNames,
+          Maps.filterKeys(batchesByPartitionId, areaIds::contains).values(),
+          image,
+          deadlineNanos);
+    }
   }
 
   private void readRows(

@@ -121,7 +121,8 @@ public final class NewKeyRule implements MergeRule {
             ErrorCode.INVALID_DATA, "Key %s: %s".formatted(key, rejectionReason.get()));
       }
       List<@Nullable Object> previous = stored.findValues(key);
-      if (previous == null && isDeletion(rows, row) && sequenceIndex < 0) {
+      if (previous == null && isDeletion(rows, row) && usesTimeAsSequence()) {
+        stored.countOmittedRow();
         continue; // It has no effect, and must not store the load's time as a sequence value.
       }
       List<@Nullable Object> values = chooseTimes(previous);
@@ -145,6 +146,19 @@ public final class NewKeyRule implements MergeRule {
     return Stream.concat(
             table.getKeyColumns().stream(), timeColumns.stream().map(ColumnDefinition::getColumn))
         .toList();
+  }
+
+  /** Returns whether the table's sequence column is one of the times that this rule supplies. */
+  boolean usesTimeAsSequence() {
+    TableDefinition definition = table.definition();
+    return definition.hasSequenceColumnId()
+        && timeColumns.stream()
+            .anyMatch(
+                column -> column.getColumn().getColumnId() == definition.getSequenceColumnId());
+  }
+
+  List<@Nullable Object> getNewKeyTimes() {
+    return newKeyTimes;
   }
 
   /** Returns why the load cannot create a key, if it cannot. */

@@ -9,8 +9,11 @@ import io.yardmaster.metadata.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a rule's read columns by key, as they will be after the loads merged so far. */
@@ -28,6 +31,8 @@ final class StoredRows implements AutoCloseable {
   private final Map<List<@Nullable Object>, @Nullable List<@Nullable Object>> pendingChanges =
       new HashMap<>();
   private long reservedBytes;
+  private long omittedRowCount;
+  private long pendingOmittedRowCount;
 
   StoredRows(Table table, Budget memory) {
     reservation = new Reservation(memory);
@@ -75,17 +80,38 @@ final class StoredRows implements AutoCloseable {
     pendingChanges.put(key, values);
   }
 
+  /** Counts a row that the rule leaves out because it has no effect. */
+  void countOmittedRow() {
+    pendingOmittedRowCount++;
+  }
+
+  long getOmittedRowCount() {
+    return omittedRowCount;
+  }
+
   /** Merges all rows of one load, or none if it throws. */
-  PartitionedRows mergeLoad(MergeRule rule, PartitionedRows rows) {
+  static PartitionedRows mergeLoad(
+      MergeRule rule, PartitionedRows rows, LongFunction<StoredRows> storedByPartitionId) {
+    Set<StoredRows> targets = new HashSet<>();
     try {
       RowBuffer output = new RowBuffer(rule.getOutputSchema());
       rows.batches()
           .forEach(
-              (partitionId, batch) -> output.appendRows(partitionId, rule.mergeRows(batch, this)));
-      valuesByKey.putAll(pendingChanges);
+              (partitionId, batch) -> {
+                StoredRows stored = storedByPartitionId.apply(partitionId);
+                targets.add(stored);
+                output.appendRows(partitionId, rule.mergeRows(batch, stored));
+              });
+      for (StoredRows stored : targets) {
+        stored.valuesByKey.putAll(stored.pendingChanges);
+        stored.omittedRowCount += stored.pendingOmittedRowCount;
+      }
       return output.takeRows();
     } finally {
-      pendingChanges.clear();
+      for (StoredRows stored : targets) {
+        stored.pendingChanges.clear();
+        stored.pendingOmittedRowCount = 0;
+      }
     }
   }
 

@@ -84,6 +84,42 @@ public final class PartitionRouter {
             .add(row);
       }
     }
+    return splitRows(rows, rowsByPartition);
+  }
+
+  /**
+   * Groups {@code rows}, which start with the key columns, by their partition in {@code table} or
+   * else in {@code laterTable}. Omits those without a partition among {@code partitionNames}.
+   */
+  public static Map<Long, Batch> groupByExistingPartition(
+      Table table, Table laterTable, List<String> partitionNames, Batch rows) {
+    Batch keys =
+        rows.selectColumns(
+            table.definition().getPartitioning().getColumnIdsList().stream()
+                .map(table::getColumnIndex)
+                .toList());
+    LongSet namedIds = new LongOpenHashSet(0);
+    partitionNames.forEach(name -> namedIds.add(table.getPartition(name).id()));
+    Map<Long, IntArrayList> rowsByPartition = new TreeMap<>();
+    Optional<PartitionIndex.Entry> partition = Optional.empty();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (!repeatsKey(keys, row)) {
+        PartitionKey key = createKey(keys, row);
+        partition =
+            table
+                .partitions()
+                .findByKey(key)
+                .or(() -> laterTable.partitions().findByKey(key))
+                .filter(entry -> namedIds.isEmpty() || namedIds.contains(entry.id()));
+      }
+      if (partition.isPresent()) {
+        rowsByPartition.computeIfAbsent(partition.get().id(), _ -> new IntArrayList()).add(row);
+      }
+    }
+    return new TreeMap<>(splitRows(rows, rowsByPartition));
+  }
+
+  private static Map<Long, Batch> splitRows(Batch rows, Map<Long, IntArrayList> rowsByPartition) {
     return Maps.transformValues(
         rowsByPartition, indexes -> rows.retainRows(indexes.elements(), indexes.size()));
   }

@@ -11,6 +11,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.DataType;
@@ -53,6 +54,13 @@ public final class RowConverter {
       inputIndexesByColumnId.put(column.getColumn().getColumnId(), inputIndexesByColumnId.size());
     }
     checkRequiredColumns();
+  }
+
+  /** Returns the converter of the remaining rows, whose last input column is {@code column}. */
+  public RowConverter withColumn(Table widerTable, ColumnDefinition column) {
+    RowConverter wider = new RowConverter(request.withColumn(widerTable, column), startTime);
+    wider.rowCount = rowCount;
+    return wider;
   }
 
   /** Returns the columns of a converted batch. */
@@ -106,11 +114,15 @@ public final class RowConverter {
     Vector values =
         isInput(column)
             ? input.getColumn(inputIndexesByColumnId.get(column.getColumn().getColumnId()))
-            : Vector.of(
-                    column.getColumn().getType(), getDefault(column, startTime, request.timeZone()))
-                .repeat(0, input.getRowCount());
+            : repeatDefault(column, input.getRowCount());
     return new ColumnConverter(column, request.timeZone(), request.strict())
         .convertValues(values, selection, needsNoValue);
+  }
+
+  public Vector repeatDefault(ColumnDefinition column, int count) {
+    return Vector.of(
+            column.getColumn().getType(), getDefault(column, startTime, request.timeZone()))
+        .repeat(0, count);
   }
 
   /** Returns the value of a column that a load which started at {@code time} does not supply. */

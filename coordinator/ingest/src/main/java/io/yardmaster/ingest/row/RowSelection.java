@@ -21,6 +21,10 @@ public final class RowSelection {
     return !removedRows.get(row);
   }
 
+  public int getRemovedCount() {
+    return removedRows.cardinality();
+  }
+
   /** Removes a valid row that the header where excludes. */
   public void removeRow(int row) {
     removedRows.set(row);

@@ -43,6 +43,7 @@ final class ColumnMapping {
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<Integer> columnSlots = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
+  private final List<Integer> ignoredMarkerSlots = new ArrayList<>();
   private final @Nullable HeaderExpression whereCondition;
 
   /** The slot of the table's sequence column, or -1. */
@@ -52,11 +53,15 @@ final class ColumnMapping {
   private final BitSet sequenceSources = new BitSet();
 
   ColumnMapping(Table table, StreamLoadOptions options, ExpressionBinder binder) {
+    this(table, options, binder, FieldNames.of(table, options));
+  }
+
+  private ColumnMapping(
+      Table table, StreamLoadOptions options, ExpressionBinder binder, FieldNames fieldNames) {
     this.table = table;
     this.options = options;
     this.binder = binder;
     MappingOptions mapping = options.mapping();
-    FieldNames fieldNames = FieldNames.of(table, options);
     Set<String> assignedNames =
         mapping.columns().stream()
             .filter(item -> item.expression() != null)
@@ -91,6 +96,31 @@ final class ColumnMapping {
     addSequenceSource(sequenceSlot);
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
     checkUnusedFields();
+  }
+
+  /** Returns this mapping with {@code column} as the last column and the last field. */
+  ColumnMapping withColumn(ColumnDefinition column) {
+    List<String> names = new ArrayList<>(fields.names());
+    names.add(column.getName());
+    return new ColumnMapping(
+        table.withDefinition(table.definition().toBuilder().addColumns(column).build()),
+        options,
+        binder,
+        new FieldNames(names, fields.explicit()));
+  }
+
+  /** Returns the table, with the name that each column had when it was mapped. */
+  Table getTable() {
+    return table;
+  }
+
+  /** Returns the index of the field that has the column's name, or -1. */
+  int findFieldIndex(int columnId) {
+    return columns.stream()
+        .filter(column -> column.getColumn().getColumnId() == columnId)
+        .mapToInt(column -> fields.names().indexOf(column.getName()))
+        .findFirst()
+        .orElse(-1);
   }
 
   InputFields getFields() {
@@ -141,6 +171,13 @@ final class ColumnMapping {
         }
       }
     }
+    for (int slot : ignoredMarkerSlots) {
+      for (int row = 0; row < fieldRows.getRowCount(); row++) {
+        if (InputFields.marksDeletion(Objects.toString(values[slot].getText(row), ""))) {
+          selection.rejectRow(row, InputFields.describeIgnoredDeletion(slots.get(slot).name()));
+        }
+      }
+    }
     // NULL is the lowest sequence value, so these rows would silently lose to the stored ones.
     unsequencedRows.stream()
         .filter(row -> values[sequenceSlot].isNull(row))
@@ -164,8 +201,8 @@ final class ColumnMapping {
       }
     }
     boolean ignoresDeleteMarker =
-        table.definition().hasDeleteMarkerColumnId()
-            && findSlot(table.definition().getDeleteMarkerColumnId()) < 0;
+        !table.definition().hasDeleteMarkerColumnId()
+            || findSlot(table.definition().getDeleteMarkerColumnId()) < 0;
     return new InputFields(fieldNames.names(), fieldNames.explicit(), targets, ignoresDeleteMarker);
   }
 
@@ -250,9 +287,12 @@ final class ColumnMapping {
               && !usedSlots.get(slot)
               && fields.ignoresDeleteMarker()
               && InputFields.isDeleteMarker(name)) {
-            throw createError(
-                "The header columns lists %1$s, which deletes no row; add __DORIS_DELETE_SIGN__=%1$s"
-                    .formatted(name));
+            if (table.definition().hasDeleteMarkerColumnId()) {
+              throw createError(
+                  "The header columns lists %1$s, which deletes no row; add __DORIS_DELETE_SIGN__=%1$s"
+                      .formatted(name));
+            }
+            ignoredMarkerSlots.add(slot);
           }
         });
   }

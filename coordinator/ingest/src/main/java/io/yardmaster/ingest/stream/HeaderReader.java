@@ -52,6 +52,11 @@ final class HeaderReader {
     }
   }
 
+  /** Throws if a header that was looked for is not UTF-8. */
+  void checkEncoding() {
+    requestedNames.forEach(name -> HeaderEncoding.checkValue(name, headers.getOrDefault(name, "")));
+  }
+
   /** An empty header counts as absent, as in Doris. */
   Optional<String> findText(String name) {
     requestedNames.add(name);

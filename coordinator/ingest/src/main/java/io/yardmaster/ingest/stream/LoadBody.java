@@ -15,4 +15,10 @@ public interface LoadBody {
 
   /** Estimates the length in bytes from what has arrived so far. */
   long estimateLength();
+
+  /** Returns whether the last byte has arrived. */
+  boolean isComplete();
+
+  /** Returns how much of the load's timeout earlier attempts have used. */
+  Duration getEarlierAttemptTime();
 }

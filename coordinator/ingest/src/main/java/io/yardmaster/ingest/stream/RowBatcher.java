@@ -6,12 +6,16 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.format.MultilineRecords;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.format.Text;
 import io.yardmaster.ingest.format.TextRow;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DataType;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -22,25 +26,35 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the text rows of one Stream Load in batches, and passes each batch to the load. */
 final class RowBatcher implements RowConsumer {
   private static final int MAX_BATCH_BYTES = 256 * 1024;
 
-  private final ColumnMapping mapping;
+  private final @Nullable ColumnChanges columnChanges;
   private final Load load;
   private final StreamLoadOptions options;
   private final RowReport report;
-  private final List<DataType> fieldTypes;
   private final int maxBatchRowCount;
 
   private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
   private final BitSet unsequencedRows = new BitSet(0);
+  private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
+  private ColumnMapping mapping;
+  private List<DataType> fieldTypes;
   private BatchBuilder batch;
   private long batchBytes;
 
-  RowBatcher(ColumnMapping mapping, Load load, StreamLoadOptions options, RowReport report) {
+  /** {@code columnChanges} is null if DDL cannot change which column a field belongs to. */
+  RowBatcher(
+      ColumnMapping mapping,
+      @Nullable ColumnChanges columnChanges,
+      Load load,
+      StreamLoadOptions options,
+      RowReport report) {
+    this.columnChanges = columnChanges;
     this.mapping = mapping;
     this.load = load;
     this.options = options;
@@ -51,17 +65,38 @@ final class RowBatcher implements RowConsumer {
   }
 
   @Override
+  public Optional<ResolvedField> resolveKey(String key) {
+    if (columnChanges == null) {
+      return Optional.empty();
+    }
+    ColumnDefinition column = columnChanges.resolveKey(key).orElse(null);
+    if (column == null) {
+      return Optional.empty();
+    }
+    columnChanges.checkMappedNames(mapping.getTable());
+    int columnId = column.getColumn().getColumnId();
+    if (mapping.findFieldIndex(columnId) < 0) {
+      flushRows();
+      mapping = mapping.withColumn(column);
+      load.addColumn(mapping.getTable(), column);
+      fieldTypes = Collections.nCopies(fieldTypes.size() + 1, Types.STRING);
+      startBatch();
+    }
+    return Optional.of(new ResolvedField(mapping.getFields(), mapping.findFieldIndex(columnId)));
+  }
+
+  @Override
   public void acceptRow(long lineNumber, TextRow row) {
     for (int field = 0;
         row.getLength() > Types.MAX_STRING_BYTES && field < fieldTypes.size();
         field++) {
       Text value = row.getValue(field);
       if (value != null && value.getLength() > Types.MAX_STRING_BYTES) {
-        rejectRow(
-            lineNumber,
+        String reason =
             "column %s has a value of over %d bytes"
-                .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES),
-            value.toString());
+                .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES);
+        MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), reason);
+        rejectRow(lineNumber, reason, value.toString());
         return;
       }
     }
@@ -80,17 +115,25 @@ final class RowBatcher implements RowConsumer {
       }
       batchBytes += Long.BYTES + (value == null ? 0 : value.getLength());
     }
+    if (row.getAbsorbedLineCount() > 0) {
+      absorbedLineCountsByRow.put(batch.getRowCount(), row.getAbsorbedLineCount());
+    }
     batch.finishRows(1);
     lineNumbers.add(lineNumber);
     report.countRow();
     if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();
-      batch = new BatchBuilder(fieldTypes, lineNumbers.size());
-      batchBytes = 0;
-      lineNumbers.clear();
-      unsequencedRows.clear();
+      startBatch();
       RequestControl.checkCurrent();
     }
+  }
+
+  private void startBatch() {
+    batch = new BatchBuilder(fieldTypes, lineNumbers.size());
+    batchBytes = 0;
+    lineNumbers.clear();
+    unsequencedRows.clear();
+    absorbedLineCountsByRow.clear();
   }
 
   @Override
@@ -108,6 +151,10 @@ final class RowBatcher implements RowConsumer {
 
   /** Passes the last rows on, and throws if too many rows were rejected. */
   void finishRows() {
+    if (columnChanges != null) {
+      columnChanges.checkMappedNames(mapping.getTable());
+      columnChanges.checkIgnoredKeys(mapping.getTable());
+    }
     flushRows();
     report.checkFilterRatio(options.maxFilterRatio());
   }
@@ -116,9 +163,12 @@ final class RowBatcher implements RowConsumer {
     Batch rows = batch.build();
     RowSelection selection =
         new RowSelection(
-            (row, reason) ->
-                report.recordRejection(
-                    lineNumbers.getLong(row), reason, () -> describeRow(rows, row)));
+            (row, reason) -> {
+              long lineNumber = lineNumbers.getLong(row);
+              MultilineRecords.requireSingleRow(
+                  lineNumber, absorbedLineCountsByRow.get(row), reason);
+              report.recordRejection(lineNumber, reason, () -> describeRow(rows, row));
+            });
     report.countUnselected(mapping.appendRows(rows, unsequencedRows, selection, load));
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);

@@ -77,6 +77,7 @@ record StreamLoadOptions(
             timeout.orElse(Duration.ZERO),
             twoPhase);
     headers.checkSpelling();
+    headers.checkEncoding();
     return options;
   }
 

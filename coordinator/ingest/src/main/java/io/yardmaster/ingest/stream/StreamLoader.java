@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.RequestControl;
@@ -14,6 +15,7 @@ import io.yardmaster.ingest.LoadMemory;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.stream.StreamLoadReply.Failed;
 import io.yardmaster.ingest.stream.StreamLoadReply.Finished;
@@ -23,6 +25,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +39,9 @@ import org.slf4j.LoggerFactory;
 /** Runs Stream Loads. Thread-safe. */
 public final class StreamLoader {
   private static final Logger logger = LoggerFactory.getLogger(StreamLoader.class);
+
+  /** Lets the last attempt of a repeated load report the cause of its refusal. */
+  private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
   private record TableName(String database, String table) {
     TableName(StreamLoadRequest request) {
@@ -106,6 +112,7 @@ public final class StreamLoader {
     }
 
     CompletableFuture<LoadResult> loadBody() throws IOException {
+      boolean isBodyComplete = request.body().isComplete();
       // Without the barrier, a load that follows DDL on another coordinator could go to the table
       // that was just replaced, or drop the column that was just added.
       MetadataImage image = Futures.await(loader.metadata.awaitReadBarrier());
@@ -115,6 +122,7 @@ public final class StreamLoader {
       if (options.temporaryPartitions()) {
         table = table.viewTemporaryPartitions(options.partitionNames());
       }
+      HeaderEncoding.checkColumnNames(table, options);
       ColumnMapping mapping = new ColumnMapping(table, options, loader.binder);
       LoadRequest loadRequest =
           LoadRequest.builder(table, request.user())
@@ -124,7 +132,10 @@ public final class StreamLoader {
               .setPartitionNames(options.partitionNames())
               .setTimeZone(options.timeZone())
               .setStrict(options.strict())
-              .setTimeout(options.timeout())
+              .setTimeout(
+                  Comparators.max(
+                      options.timeout().minus(request.body().getEarlierAttemptTime()),
+                      MIN_ATTEMPT_TIMEOUT))
               .setMinPrecommitTimeout(options.minPrecommitTimeout())
               .setTwoPhase(options.twoPhase())
               .build();
@@ -135,7 +146,16 @@ public final class StreamLoader {
         if (earlierResult.isPresent()) {
           return earlierResult.get();
         }
-        RowBatcher batcher = new RowBatcher(mapping, load, options, report);
+        boolean followsColumnChanges =
+            !isBodyComplete
+                && !mapping.getFields().explicit()
+                && options.format() instanceof InputFormat.Json json
+                && json.paths().isEmpty();
+        ColumnChanges columnChanges =
+            followsColumnChanges
+                ? new ColumnChanges(loader.metadata, table, () -> byteCount)
+                : null;
+        RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report);
         return loader
             .loads
             .createControl(loadRequest)

@@ -20,4 +20,8 @@ public record PartitionedRows(SortedMap<Long, Batch> batches, long byteCount) {
             buffer.appendRows(partitionId, BatchCodec.decode(batch, schema.getTypes())));
     return buffer.takeRows();
   }
+
+  public long getRowCount() {
+    return batches.values().stream().mapToLong(Batch::getRowCount).sum();
+  }
 }

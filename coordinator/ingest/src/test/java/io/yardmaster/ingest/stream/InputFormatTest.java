@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ class InputFormatTest {
   private static final String QUOTED = COMMAS + " enclose:\"";
   private static final String NAMED = COMMAS + " format:csv_with_names";
   private static final String JSON = "format:json";
+  private static final String LZ4_HEADER = "04224d18604082";
+  private static final String LZ4_ROW = "040000803109610a";
+  private static final String LZ4_END = "00000000";
 
   static Stream<Arguments> listValidBodies() {
     return Stream.of(
@@ -42,6 +46,8 @@ class InputFormatTest {
         arguments(QUOTED, "1,\"a,\"\"b\"\"\"\n\"2\",\"\\N\"", "1|a,\"b\" 2|\\N"),
         arguments(QUOTED, "1,\"a\r\n\n\"\"b\"\n2,5\" disk\n", "1|a\r\n\n\"b 2|5\" disk"),
         arguments(QUOTED + " escape:\\", "1,\"a\\\"b\\\\\"", "1|a\"b\\"),
+        arguments(QUOTED, "\"a\nb\",12\" pipe\n2,c\n3,5\" nail", "a\nb|12\" pipe 2|c 3|5\" nail"),
+        arguments(QUOTED, "\"a\n\",\"b\n\"\"\n\"\n2,c", "a\n|b\n\"\n 2|c"),
         arguments(QUOTED + " escape:none", "1,\"C:\\\"", "1|C:\\"),
         arguments("column_separator::: enclose:'", "'1'::'a::\uE000\nb'", "1|a::\uE000\nb"),
         arguments(COMMAS + " trim_double_quotes:true", "1,\"a\"", "1|a"),
@@ -129,6 +135,40 @@ class InputFormatTest {
         .isEqualTo("1|a 2|b 1|a 2|b");
     assertThatThrownBy(() -> readRows("compress_type:" + type, truncated))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void readsLz4RowsAfterEmptyBlock() throws IOException {
+    assertThat(readLz4(LZ4_HEADER + LZ4_ROW + "0100000000".repeat(2) + LZ4_ROW + LZ4_END))
+        .isEqualTo("1|a 1|a");
+  }
+
+  @Test
+  void skipsEmptyAndSkippableLz4Frames() throws IOException {
+    String skippableFrame = "502a4d1802000000ffff";
+
+    assertThat(
+            readLz4(
+                skippableFrame
+                    + (LZ4_HEADER + LZ4_END).repeat(50_000)
+                    + LZ4_HEADER
+                    + LZ4_ROW
+                    + LZ4_END
+                    + skippableFrame))
+        .isEqualTo("1|a");
+  }
+
+  @Test
+  void rejectsEveryTruncationOfLaterLz4Frame() {
+    String frame = LZ4_HEADER + LZ4_ROW + LZ4_END;
+    for (int length = 2; length < frame.length(); length += 2) {
+      String body = frame + frame.substring(0, length);
+      assertThatThrownBy(() -> readLz4(body), "body=%s", body).isInstanceOf(IOException.class);
+    }
+  }
+
+  private static String readLz4(String hexBody) throws IOException {
+    return readRows("compress_type:lz4", HexFormat.of().parseHex(hexBody));
   }
 
   /** Delivers the body three bytes at a time, so that delimiters and characters are split. */

@@ -37,6 +37,19 @@ public record HttpCall(
     return Optional.ofNullable(headers.get(lowerCaseName));
   }
 
+  public HttpCall withHeader(String lowerCaseName, String value) {
+    Map<String, String> allHeaders = new HashMap<>(headers);
+    allHeaders.put(lowerCaseName, value);
+    return new HttpCall(
+        pathParameters,
+        queryParameters,
+        allHeaders,
+        body,
+        remoteAddress,
+        encrypted,
+        authenticationListener);
+  }
+
   static Map<String, String> decodeHeaders(HttpHeaders headers) {
     Map<String, String> decoded = new HashMap<>();
     for (Map.Entry<String, String> header : headers) {

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -66,6 +67,11 @@ public final class HttpReply {
   /** Returns whether the reply tells the client to send the same request again. */
   public boolean isRetryable() {
     return status == 503 || headers.containsKey("retry-after");
+  }
+
+  /** Returns the text of a member of the JSON body, or the empty string if there is none. */
+  public String getJsonMember(String name) throws IOException {
+    return contentType.equals(JSON_CONTENT_TYPE) ? JSON.readTree(body).path(name).asText() : "";
   }
 
   public HttpReply withStatus(int newStatus) {

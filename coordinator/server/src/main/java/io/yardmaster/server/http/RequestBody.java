@@ -2,6 +2,7 @@ package io.yardmaster.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.yardmaster.admission.RequestControl;
@@ -73,6 +74,9 @@ public final class RequestBody extends InputStream {
     byte[] bytes = readNBytes(maxBytes + 1);
     if (bytes.length > maxBytes) {
       throw new IOException("The request body exceeds maxBytes=" + maxBytes);
+    }
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new IOException("The request body is not valid UTF-8");
     }
     return new String(bytes, UTF_8);
   }
@@ -158,7 +162,8 @@ public final class RequestBody extends InputStream {
     return buffer.readableBytes() >= MAX_BUFFERED_BYTES;
   }
 
-  synchronized boolean isComplete() {
+  /** Returns whether the last byte has arrived. */
+  public synchronized boolean isComplete() {
     return complete;
   }
 

@@ -18,4 +18,14 @@ record HttpLoadBody(RequestBody body) implements LoadBody {
   public long estimateLength() {
     return body.estimateLength();
   }
+
+  @Override
+  public boolean isComplete() {
+    return body.isComplete();
+  }
+
+  @Override
+  public Duration getEarlierAttemptTime() {
+    return Duration.ZERO;
+  }
 }

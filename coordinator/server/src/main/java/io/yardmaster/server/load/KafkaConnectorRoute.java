@@ -1,6 +1,7 @@
 package io.yardmaster.server.load;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
 import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.stream.LoadBody;
@@ -9,6 +10,9 @@ import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRoute;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +30,9 @@ final class KafkaConnectorRoute implements HttpRoute {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
   private static final long MEAN_RETRY_DELAY_MILLIS = 1000;
 
+  private static final ImmutableSet<String> LOADED_STATUSES =
+      ImmutableSet.of("Success", "Publish Timeout");
+
   /** Creates the route that runs one attempt of a load. */
   @FunctionalInterface
   interface AttemptFactory {
@@ -33,20 +40,28 @@ final class KafkaConnectorRoute implements HttpRoute {
   }
 
   private final AttemptFactory attempts;
-  private final Semaphore freeSpoolBytes = new Semaphore(Integer.MAX_VALUE);
+  private final Semaphore freeSpoolBytes;
 
   KafkaConnectorRoute(AttemptFactory attempts) {
+    this(attempts, new Semaphore(Integer.MAX_VALUE));
+  }
+
+  KafkaConnectorRoute(AttemptFactory attempts, Semaphore freeSpoolBytes) {
     this.attempts = attempts;
+    this.freeSpoolBytes = freeSpoolBytes;
   }
 
   @Override
   public CompletionStage<HttpReply> handleCall(HttpCall call) throws IOException {
-    LoadBody body = new HttpLoadBody(call.body());
     if (!isFromConnector(call)) {
-      return attempts.createAttempt(body, /* isRepeated= */ false).handleCall(call);
+      return attempts
+          .createAttempt(new HttpLoadBody(call.body()), /* isRepeated= */ false)
+          .handleCall(call);
     }
-    try (SpooledLoadBody spooled = new SpooledLoadBody(body, freeSpoolBytes)) {
-      return repeatLoad(call, spooled).withStatus(200).toFuture();
+    // Only a common label keeps two attempts from both taking effect.
+    String label = findLabel(call).orElseGet(() -> UUID.randomUUID().toString());
+    try (SpooledLoadBody spooled = new SpooledLoadBody(call.body(), freeSpoolBytes)) {
+      return repeatLoad(call.withHeader("label", label), spooled).withStatus(200).toFuture();
     } catch (IOException | RuntimeException e) {
       logger.error("A load of the Kafka connector failed", e);
       return HttpReply.ofEnvelope(200, 500, "Internal Error", e.getMessage()).toFuture();
@@ -60,6 +75,7 @@ final class KafkaConnectorRoute implements HttpRoute {
             .map(Duration::ofSeconds)
             .orElse(DEFAULT_TIMEOUT);
     Stopwatch stopwatch = Stopwatch.createStarted();
+    HttpReply unknownOutcome = null;
     for (int attemptCount = 1; ; attemptCount++) {
       HttpReply reply =
           Futures.await(
@@ -67,41 +83,40 @@ final class KafkaConnectorRoute implements HttpRoute {
                   .createAttempt(body, /* isRepeated= */ attemptCount > 1)
                   .handleCall(call)
                   .toCompletableFuture());
-      if (!reply.isRetryable()) {
+      String status = reply.getJsonMember("Status");
+      if (LOADED_STATUSES.contains(status)) {
         return reply;
       }
-      if (!body.isRepeatable()
-          || stopwatch.elapsed().compareTo(timeout) >= 0
-          || !awaitNextAttempt(call)) {
+      if (status.equals("Unknown")) {
+        unknownOutcome = reply;
+      }
+      // A later attempt's failure does not stop an earlier one from taking effect.
+      HttpReply finalReply = Objects.requireNonNullElse(unknownOutcome, reply);
+      if (!reply.isRetryable()) {
+        return finalReply;
+      }
+      Duration delay =
+          Duration.ofMillis(ThreadLocalRandom.current().nextLong(2 * MEAN_RETRY_DELAY_MILLIS));
+      if (stopwatch.elapsed().plus(delay).compareTo(timeout) >= 0 || !body.awaitRepetition(delay)) {
         logger.warn(
             "Giving up the Kafka connector's load with label={} after attemptCount={} in {}; without max.retries=0 the connector may skip its rows",
             call.findHeader("label").orElse(""),
             attemptCount,
             stopwatch);
-        return reply;
+        return finalReply;
       }
+      body.setEarlierAttemptTime(stopwatch.elapsed());
     }
   }
 
-  /**
-   * Returns false if the sender has gone: its successor loads newer rows, which must not be
-   * overwritten.
-   */
-  private static boolean awaitNextAttempt(HttpCall call) {
-    try {
-      return !call.body()
-          .awaitSenderClose(
-              Duration.ofMillis(ThreadLocalRandom.current().nextLong(2 * MEAN_RETRY_DELAY_MILLIS)));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+  private static Optional<String> findLabel(HttpCall call) {
+    return call.findHeader("label").filter(label -> !label.isEmpty());
   }
 
   /** With group_commit the connector sends no label, and only its HTTP library identifies it. */
   private static boolean isFromConnector(HttpCall call) {
     return call.findHeader("authorization").isPresent()
-        && call.findHeader("label")
+        && findLabel(call)
             .map(label -> label.contains(LABEL_SEPARATOR))
             .orElseGet(
                 () ->

@@ -59,7 +59,8 @@ record QueryRoute(SessionManager sessions) implements BasicAuthentication.Authen
     } catch (IOException | IllegalArgumentException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
-          "Expected a body {\"stmt\": \"...\"} of at most %d bytes".formatted(MAX_REQUEST_BYTES),
+          "Expected a body {\"stmt\": \"...\"} of at most %d bytes, in UTF-8"
+              .formatted(MAX_REQUEST_BYTES),
           e);
     }
   }

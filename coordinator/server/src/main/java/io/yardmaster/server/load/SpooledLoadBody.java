@@ -1,45 +1,97 @@
 package io.yardmaster.server.load;
 
+import io.yardmaster.admission.RequestControl;
 import io.yardmaster.ingest.stream.LoadBody;
+import io.yardmaster.server.http.RequestBody;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies a body to a temporary file while it is read, so that each stream starts at its beginning.
+ * A stream fails at its end if the sender has gone: its successor loads newer rows, which must not
+ * be overwritten.
  */
 final class SpooledLoadBody implements LoadBody, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(SpooledLoadBody.class);
 
+  /** A close can be read only after the body that precedes it. */
+  private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(200);
+
+  private final RequestBody request;
   private final LoadBody source;
   private final Semaphore freeBytes;
   private @Nullable FileChannel file;
+  private int reservedBytes;
   private int spooledBytes;
+  private Duration earlierAttemptTime = Duration.ZERO;
+  private boolean opened;
+
+  /** Whether the load has waited while the connection was not being read. */
+  private boolean mayHaveUnreadClose;
+
   private boolean repeatable = true;
 
   /** {@code freeBytes} bounds the files of all bodies together. */
-  SpooledLoadBody(LoadBody source, Semaphore freeBytes) {
-    this.source = source;
+  SpooledLoadBody(RequestBody request, Semaphore freeBytes) {
+    this.request = request;
+    source = new HttpLoadBody(request);
     this.freeBytes = freeBytes;
   }
 
-  /** Returns false once a byte could not be copied. The open stream is not affected by that. */
-  boolean isRepeatable() {
-    return repeatable;
+  /**
+   * Waits for {@code delay}. Returns false if the sender has gone, or a byte could not be copied.
+   */
+  boolean awaitRepetition(Duration delay) {
+    try {
+      // Only an authenticated load opens its body. Reading all of it reveals a close.
+      byte[] bytes = new byte[8192];
+      while (opened
+          && repeatable
+          && (spooledBytes < reservedBytes || freeBytes.availablePermits() >= bytes.length)) {
+        if (readSource(bytes, 0, bytes.length) < 0) {
+          break;
+        }
+      }
+      mayHaveUnreadClose = !request.isComplete();
+      return repeatable && !awaitSenderClose(delay);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  void setEarlierAttemptTime(Duration time) {
+    earlierAttemptTime = time;
+  }
+
+  @Override
+  public Duration getEarlierAttemptTime() {
+    return earlierAttemptTime;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return source.isComplete();
   }
 
   @Override
   public InputStream openStream(Duration timeout, Runnable stallListener) {
-    InputStream unread = source.openStream(timeout, stallListener);
+    var _ = source.openStream(timeout, stallListener);
+    if (!opened) {
+      opened = true;
+      reserveWholeBody(timeout.minus(earlierAttemptTime).dividedBy(2));
+    }
     return new InputStream() {
       private long position;
 
@@ -55,10 +107,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
         if (position < spooledBytes) {
           byteCount = openFile().read(ByteBuffer.wrap(destination, offset, length), position);
         } else {
-          byteCount = unread.read(destination, offset, length);
-          if (byteCount > 0 && repeatable) {
-            repeatable = tryAppend(ByteBuffer.wrap(destination, offset, byteCount));
-          }
+          byteCount = readSource(destination, offset, length);
         }
         position += Math.max(0, byteCount);
         return byteCount;
@@ -73,16 +122,57 @@ final class SpooledLoadBody implements LoadBody, Closeable {
 
   @Override
   public void close() throws IOException {
-    freeBytes.release(spooledBytes);
+    freeBytes.release(reservedBytes);
     if (file != null) {
       file.close();
     }
   }
 
+  /** Waits for space, since a refusal would lose a body that was read without a copy. */
+  private void reserveWholeBody(Duration timeout) {
+    long length = source.estimateLength();
+    if (length > Integer.MAX_VALUE) {
+      return;
+    }
+    try {
+      mayHaveUnreadClose |= freeBytes.availablePermits() < length;
+      if (freeBytes.tryAcquire((int) length, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        reservedBytes = (int) length;
+      }
+      RequestControl.restartCurrentSlice();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private int readSource(byte[] destination, int offset, int length) throws IOException {
+    int byteCount = request.read(destination, offset, length);
+    if (byteCount > 0 && repeatable) {
+      repeatable = tryAppend(ByteBuffer.wrap(destination, offset, byteCount));
+    } else if (byteCount < 0) {
+      if (awaitSenderClose(mayHaveUnreadClose ? CLOSE_DETECTION_DELAY : Duration.ZERO)) {
+        throw new IOException("its sender has closed the connection");
+      }
+      mayHaveUnreadClose = false;
+    }
+    return byteCount;
+  }
+
+  private boolean awaitSenderClose(Duration delay) throws InterruptedIOException {
+    try {
+      return request.awaitSenderClose(delay);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the sender");
+    }
+  }
+
   private boolean tryAppend(ByteBuffer bytes) {
-    if (!freeBytes.tryAcquire(bytes.remaining())) {
+    int missingBytes = Math.max(0, bytes.remaining() - (reservedBytes - spooledBytes));
+    if (!freeBytes.tryAcquire(missingBytes)) {
       return false;
     }
+    reservedBytes += missingBytes;
     spooledBytes += bytes.remaining();
     try {
       while (bytes.hasRemaining()) {

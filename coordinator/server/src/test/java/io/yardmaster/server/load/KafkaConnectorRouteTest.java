@@ -16,10 +16,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaConnectorRouteTest {
   private static final String CONNECTOR_LABEL =
@@ -66,21 +72,112 @@ class KafkaConnectorRouteTest {
         .contains("Internal Error");
   }
 
+  @Test
+  void loadWaitsForSpaceInFullSpool() throws IOException {
+    Semaphore freeBytes =
+        new Semaphore(0) {
+          @Override
+          public boolean tryAcquire(int permits, long timeout, TimeUnit unit) {
+            release(100); // Another load ends during the wait.
+            return tryAcquire(permits);
+          }
+        };
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              int byteCount =
+                  body.openStream(Duration.ofMinutes(1), () -> {}).readAllBytes().length;
+              return HttpReply.ofText(
+                      isRepeated ? 200 : 503, isRepeated ? "Loaded " + byteCount : "Refused")
+                  .toFuture();
+            };
+
+    assertThat(
+            sendLoad(
+                new KafkaConnectorRoute(attempts, freeBytes),
+                CONNECTOR_LABEL,
+                "1,Cork",
+                /* closesOutput= */ false))
+        .endsWith("Loaded 6");
+    assertThat(freeBytes.availablePermits()).isEqualTo(100);
+  }
+
+  @Test
+  void attemptsOfUnlabeledLoadShareOneLabel() throws IOException {
+    List<String> labels = new CopyOnWriteArrayList<>();
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (_, isRepeated) ->
+            call -> {
+              labels.add(call.findHeader("label").orElse(""));
+              return HttpReply.ofText(isRepeated ? 200 : 503, "done").toFuture();
+            };
+
+    assertThat(sendLoad(attempts, "group_commit: sync_mode", /* closesOutput= */ false))
+        .endsWith("done");
+    assertThat(labels).hasSize(2).containsOnly(labels.getFirst()).doesNotContain("");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Fail, Unknown", "Success, Success", "Publish Timeout, Publish Timeout"})
+  void onlyCommitResolvesUnknownOutcome(String lastStatus, String expectedStatus)
+      throws IOException {
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (_, isRepeated) ->
+            _ ->
+                HttpReply.ofJson(
+                        isRepeated ? 200 : 503,
+                        Map.of("Status", isRepeated ? lastStatus : "Unknown"))
+                    .toFuture();
+
+    assertThat(sendLoad(attempts, CONNECTOR_LABEL, /* closesOutput= */ false))
+        .contains(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeBodyIsNotLoadedAfterSenderHasClosedConnection(boolean opensBody) throws IOException {
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              if (isRepeated || opensBody) {
+                var _ =
+                    body.openStream(Duration.ofMinutes(1), () -> {})
+                        .readNBytes(isRepeated ? Integer.MAX_VALUE : 1);
+              }
+              return HttpReply.ofText(isRepeated ? 200 : 503, isRepeated ? "Loaded" : "Refused")
+                  .toFuture();
+            };
+
+    assertThat(
+            sendLoad(
+                new KafkaConnectorRoute(attempts),
+                CONNECTOR_LABEL,
+                "x".repeat(2 << 20),
+                /* closesOutput= */ true))
+        .doesNotContain("Loaded");
+  }
+
   private static String sendLoad(
       KafkaConnectorRoute.AttemptFactory attempts, String headers, boolean closesOutput)
       throws IOException {
+    return sendLoad(new KafkaConnectorRoute(attempts), headers, "1,Cork", closesOutput);
+  }
+
+  private static String sendLoad(
+      KafkaConnectorRoute route, String headers, String body, boolean closesOutput)
+      throws IOException {
     HttpRouter router = new HttpRouter();
-    router.addRoute("PUT", "/load", new KafkaConnectorRoute(attempts));
+    router.addRoute("PUT", "/load", route);
     String request =
         String.join(
             "\r\n",
             "PUT /load HTTP/1.0",
             "Authorization: Basic cm9vdDo=",
             "User-Agent: Apache-HttpClient/4.5.13",
-            "Content-Length: 6",
+            "Content-Length: " + body.length(),
             headers,
             "",
-            "1,Cork");
+            body);
     try (ThreadEventLoop clock = new ThreadEventLoop("timers");
         HttpServer server =
             HttpServer.start(

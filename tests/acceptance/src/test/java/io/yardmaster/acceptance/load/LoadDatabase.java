@@ -1,13 +1,19 @@
 package io.yardmaster.acceptance.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -17,6 +23,7 @@ final class LoadDatabase {
 
   private final String name = "loaded_" + DATABASE_COUNT.incrementAndGet();
   private final Curl curl;
+  private final CoordinatorClient loadClient;
   private final CoordinatorClient sqlClient;
 
   /** In the shared cluster, loads use one coordinator, and statements another. */
@@ -26,6 +33,7 @@ final class LoadDatabase {
 
   LoadDatabase(CoordinatorClient loadClient, CoordinatorClient sqlClient) {
     curl = Curl.ofRoot(loadClient);
+    this.loadClient = loadClient;
     this.sqlClient = sqlClient;
     executeSql("CREATE DATABASE $db");
   }
@@ -43,8 +51,39 @@ final class LoadDatabase {
 
   /** Runs {@code sql} after the large load has written its first chunk, and before it commits. */
   JsonNode sendLoadAroundStatement(String sql, String table, String body, String... headers) {
-    // The blank lines exceed all buffers between here and the coordinator's parser.
-    return sendLoad(table, body + "\n".repeat(16 << 20), () -> executeSql(sql), headers);
+    return sendLoad(table, addPadding(body), () -> executeSql(sql), headers);
+  }
+
+  /**
+   * Runs {@code statements} after the coordinator has parsed {@code head}, and then sends {@code
+   * tail}.
+   */
+  JsonNode sendLoadInTwoParts(
+      String table, String head, List<String> statements, String tail, String... headers)
+      throws IOException {
+    URI uri =
+        URI.create(
+            "http://%s/api/%s/%s/_stream_load".formatted(loadClient.httpAddress(), name, table));
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    connection.setRequestMethod("PUT");
+    connection.setDoOutput(true);
+    connection.setChunkedStreamingMode(64 * 1024);
+    connection.setRequestProperty("Authorization", loadClient.formatAuthorizationHeader());
+    for (String header : headers) {
+      String[] parts = header.split(":", 2);
+      connection.setRequestProperty(parts[0], parts[1]);
+    }
+    try (OutputStream body = connection.getOutputStream()) {
+      body.write(addPadding(head).getBytes(UTF_8));
+      statements.forEach(this::executeSql);
+      body.write(tail.getBytes(UTF_8));
+    }
+    return new ObjectMapper().readTree(connection.getInputStream());
+  }
+
+  /** The blank lines exceed all buffers between here and the coordinator's parser. */
+  private static String addPadding(String body) {
+    return body + "\n".repeat(16 << 20);
   }
 
   private JsonNode sendLoad(String table, String body, Runnable beforeEnd, String... headers) {

@@ -345,6 +345,47 @@ class PartialUpdateTest {
     assertThat(database.executeSql("SELECT id FROM $db.t")).containsExactly("[2]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "PROPERTIES ('function_column.sequence_col' = 'made')"})
+  void largeLoadDeletesKeyThatItsEarlierChunkCreated(String properties) {
+    createTable(properties);
+
+    database.loadRows(
+        "t",
+        "0,b,0\n" + createLargeBody("b,0") + "\n0,b,1\n-1,b,1",
+        PARTIAL,
+        "columns:id,status,__DORIS_DELETE_SIGN__");
+    database.loadRows("t", "-1,20,c,2020-01-01");
+
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE id <= 0")).containsExactly("[-1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status, 1", "kg, 1", "status, 50000"})
+  void loadStoresAllRowsIfOneOfItsTemporaryPartitionsIsInstalled(String column, int repeatCount) {
+    database.executeSql(
+        "CREATE TABLE $db.t (id INT, kg INT, status INT NOT NULL, made DATETIME DEFAULT CURRENT_TIMESTAMP) UNIQUE KEY(id) PARTITION BY LIST(id) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2)) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    database.executeSql("ALTER TABLE $db.t ADD TEMPORARY PARTITION t1 VALUES IN (1)");
+    database.executeSql("ALTER TABLE $db.t ADD TEMPORARY PARTITION t2 VALUES IN (2)");
+    String target = "temporary_partitions:t1,t2";
+    database.loadRows("t", "1,0,0,2020-01-01\n2,0,0,2020-01-01", target);
+
+    JsonNode reply =
+        database.sendLoadAroundStatement(
+            "ALTER TABLE $db.t REPLACE PARTITION (p1) WITH TEMPORARY PARTITION (t1)",
+            "t",
+            "1,7\n2,8\n".repeat(repeatCount),
+            PARTIAL,
+            "columns:id," + column,
+            target);
+
+    assertThat(database.executeSql("SELECT kg + status FROM $db.t"))
+        .as("%s", reply)
+        .containsExactly("[7]");
+    assertThat(database.executeSql("SELECT kg + status FROM $db.t TEMPORARY PARTITION (t2)"))
+        .containsExactly("[8]");
+  }
+
   private void setStatusInLargeLoad(String status) {
     database.loadRows("t", createLargeBody(status), PARTIAL, "columns:id,status");
   }

@@ -1,0 +1,98 @@
+package io.yardmaster.ingest.stream;
+
+import io.yardmaster.cluster.MetadataView;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.Futures;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Follows column DDL during a load that matches JSON keys with the table's columns. A sender may
+ * alter the table, on any coordinator, and then use the new name in the same load.
+ */
+final class ColumnChanges {
+  /** Bounds the memory of {@link #ignoredKeys}, and the number of read barriers. */
+  private static final int MAX_IGNORED_KEY_CHARACTERS = 8 * 1024;
+
+  private final MetadataView metadata;
+  private final LongSupplier readByteCount;
+  private final Set<String> ignoredKeys = new HashSet<>();
+  private long ignoredKeyCharacters;
+  private Table currentTable;
+
+  /** {@link #currentTable} has all DDL that preceded this many bytes of the body. */
+  private long coveredByteCount;
+
+  ColumnChanges(MetadataView metadata, Table table, LongSupplier readByteCount) {
+    this.metadata = metadata;
+    this.readByteCount = readByteCount;
+    currentTable = table;
+  }
+
+  /** Returns the column that an unmapped key names now. Without one, the key stays ignored. */
+  Optional<ColumnDefinition> resolveKey(String key) {
+    if (hasUntrackedKeys() || ignoredKeys.contains(key.toLowerCase(Locale.ROOT))) {
+      return Optional.empty();
+    }
+    Optional<ColumnDefinition> column =
+        refreshTable().findColumn(key).filter(found -> !found.getHidden());
+    if (column.isEmpty()) {
+      ignoredKeys.add(key.toLowerCase(Locale.ROOT));
+      ignoredKeyCharacters += key.length();
+    }
+    return column;
+  }
+
+  /** Throws {@code CONFLICT} if a name in {@code mappedTable} has passed to another column. */
+  void checkMappedNames(Table mappedTable) {
+    for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
+      if (mappedTable
+          .findColumn(column.getName())
+          .filter(mapped -> mapped.getColumn().getColumnId() != column.getColumn().getColumnId())
+          .isPresent()) {
+        throw createConflict(column);
+      }
+    }
+  }
+
+  /** Throws {@code CONFLICT} if a key whose values were ignored has become a column. */
+  void checkIgnoredKeys(Table mappedTable) {
+    for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
+      if (mappedTable.findColumn(column.getName()).isEmpty()
+          && (hasUntrackedKeys()
+              || ignoredKeys.contains(column.getName().toLowerCase(Locale.ROOT)))) {
+        throw createConflict(column);
+      }
+    }
+  }
+
+  private boolean hasUntrackedKeys() {
+    return ignoredKeyCharacters > MAX_IGNORED_KEY_CHARACTERS;
+  }
+
+  private Table refreshTable() {
+    if (coveredByteCount < readByteCount.getAsLong()) {
+      coveredByteCount = readByteCount.getAsLong();
+      // The commit refuses a dropped table.
+      currentTable =
+          Futures.await(metadata.awaitReadBarrier())
+              .catalog()
+              .findTable(currentTable.id())
+              .orElse(currentTable);
+    }
+    return currentTable;
+  }
+
+  private static YardmasterException createConflict(ColumnDefinition column) {
+    return new YardmasterException(
+        ErrorCode.CONFLICT,
+        "Column %s was added or renamed after the load had resolved that JSON key. Retry the load"
+            .formatted(column.getName()));
+  }
+}

@@ -1,0 +1,54 @@
+package io.yardmaster.ingest.stream;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.format.InputFormat;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Refuses headers that a client has encoded in another character set than UTF-8. */
+final class HeaderEncoding {
+  private HeaderEncoding() {}
+
+  /** Throws if the value had bytes that are not UTF-8, which were decoded to U+FFFD. */
+  static void checkValue(String header, String value) {
+    if (value.indexOf('\uFFFD') >= 0) {
+      throw createError("The header %s:%s has invalid bytes".formatted(header, value));
+    }
+  }
+
+  /** Throws for a column's name with a ? for each character that the client could not encode. */
+  static void checkColumnNames(Table table, StreamLoadOptions options) {
+    List<ColumnItem> items = options.mapping().columns();
+    items.forEach(item -> checkName("columns", item.name(), table));
+    if (options.format() instanceof InputFormat.Json json) {
+      json.paths().stream()
+          .flatMap(path -> path.getMemberNames().stream())
+          .forEach(name -> checkName("jsonpaths", name, table));
+    }
+  }
+
+  private static void checkName(String header, String name, Table table) {
+    if (name.indexOf('?') < 0 || table.findColumn(name).isPresent()) {
+      return;
+    }
+    for (ColumnDefinition column : table.definition().getColumnsList()) {
+      if (Stream.of(ISO_8859_1, US_ASCII)
+          .map(charset -> new String(column.getName().getBytes(charset), charset))
+          .anyMatch(name::equalsIgnoreCase)) {
+        throw createError(
+            "The header %s has %s instead of %s".formatted(header, name, column.getName()));
+      }
+    }
+  }
+
+  private static YardmasterException createError(String cause) {
+    return new YardmasterException(
+        ErrorCode.INVALID_ARGUMENT, cause + "; make the client send headers in UTF-8");
+  }
+}

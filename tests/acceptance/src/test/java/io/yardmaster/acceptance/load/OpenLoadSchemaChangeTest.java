@@ -1,0 +1,85 @@
+package io.yardmaster.acceptance.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
+class OpenLoadSchemaChangeTest {
+  private static final int STREAMED_ROW_COUNT = 150_000;
+  private static final String OLD_ROW = "{\"k\":1,\"v\":1}\n";
+  private static final String NEW_ROW = "{\"k\":2,\"Weight\":7,\"extra\":0}\n";
+
+  private final LoadDatabase database = new LoadDatabase();
+
+  @Test
+  void bufferedLoadStoresAddedColumn() throws IOException {
+    JsonNode reply =
+        sendLoad(
+            OLD_ROW + "{\"k\":3}",
+            NEW_ROW + "{\"k\":3,\"__DORIS_DELETE_SIGN__\":1}",
+            "ADD COLUMN weight INT DEFAULT '5' AFTER k");
+
+    assertRows(reply, "[1, 5, 1]", "[2, 7, NULL]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, STREAMED_ROW_COUNT})
+  void storesRenamedColumnUnderBothNames(int rowCount) throws IOException {
+    JsonNode reply =
+        sendLoad(OLD_ROW.repeat(rowCount), NEW_ROW + "{\"k\":3,\"v\":3}", "RENAME COLUMN v weight");
+
+    assertRows(reply, "[1, 1]", "[2, 7]", "[3, 3]");
+  }
+
+  @Test
+  void streamedLoadIsUnaffectedByAddedColumnThatItLacks() throws IOException {
+    assertRows(
+        sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), NEW_ROW, "ADD COLUMN other INT"),
+        "[1, 1, NULL]",
+        "[2, NULL, NULL]");
+  }
+
+  @Test
+  void streamedLoadWithAddedColumnFailsRetryably() throws IOException {
+    assertRetryable(sendLoad(OLD_ROW.repeat(STREAMED_ROW_COUNT), NEW_ROW, "ADD COLUMN weight INT"));
+  }
+
+  @Test
+  void failsRetryablyIfIgnoredKeyBecomesColumn() throws IOException {
+    assertRetryable(sendLoad(NEW_ROW, NEW_ROW, "ADD COLUMN weight INT"));
+  }
+
+  @Test
+  void failsRetryablyIfAnotherColumnTakesMappedName() throws IOException {
+    assertRetryable(sendLoad(OLD_ROW, OLD_ROW, "RENAME COLUMN v weight", "ADD COLUMN v INT"));
+  }
+
+  private JsonNode sendLoad(String head, String tail, String... changes) throws IOException {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    return database.sendLoadInTwoParts(
+        "t",
+        head,
+        Stream.of(changes).map("ALTER TABLE $db.t "::concat).toList(),
+        tail,
+        "format:json",
+        "hidden_columns:__DORIS_DELETE_SIGN__");
+  }
+
+  private void assertRows(JsonNode reply, String... expectedRows) {
+    assertThat(database.executeSql("SELECT * FROM $db.t ORDER BY k"))
+        .as("%s", reply)
+        .containsExactly(expectedRows);
+  }
+
+  private void assertRetryable(JsonNode reply) {
+    assertThat(reply.path("Retryable").asBoolean()).as("%s", reply).isTrue();
+    assertRows(reply);
+  }
+}
