@@ -16,7 +16,7 @@ final class SettingsCommand implements Runnable {
   private static final String VALUE_SYNTAX =
       """
       A coordinator reads a Java properties file in UTF-8 when it starts. An unknown name or an invalid
-      value is an error that names it. Durations are written as 500ms, 30s, 5m, 1h or 1d, sizes as 4096,
+      value is an error that names it. Durations are written as 500ms, 30s, 5m, 1h or 1d (capped at 100 years), sizes as 4096,
       50MB or 256MiB, and lists with commas. Relative paths start at the working directory.
       """;
   private static final Pattern COMMENT_LINE = Pattern.compile("(.{1,98})(?: |$)");

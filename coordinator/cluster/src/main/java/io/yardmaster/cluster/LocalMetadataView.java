@@ -7,6 +7,7 @@ import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.LoadLocator;
 import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -67,6 +68,11 @@ public record LocalMetadataView(
   @Override
   public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
     return getHistory().getLoadPresence(load, table);
+  }
+
+  @Override
+  public Predicate<TransactionStatus> createRemovedLoadFilter() {
+    return new LoadLocator(getHistory())::isRemoved;
   }
 
   private History getHistory() {

@@ -42,4 +42,9 @@ public interface MetadataView {
 
   /** Returns whether {@code table} has the rows of {@code load}, by the local image. */
   LoadPresence getLoadPresence(TransactionStatus load, Table table);
+
+  /** Returns a test of whether DDL has removed all rows of a load, for one scan of labels. */
+  default Predicate<TransactionStatus> createRemovedLoadFilter() {
+    return load -> getImage().catalog().findTable(load.getTableId()).isEmpty();
+  }
 }

@@ -22,6 +22,9 @@ import java.util.regex.Pattern;
  */
 public record Setting<T>(
     String name, String defaultText, String description, Function<String, T> parser) {
+  /** Deadlines are in nanoseconds, of which a long holds 292 years. */
+  private static final Duration MAX_DURATION = Duration.ofDays(36_500);
+
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,15})\\s*([A-Za-z]*)");
   private static final ImmutableMap<String, Long> MILLIS_BY_UNIT =
       ImmutableMap.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -74,6 +77,7 @@ public record Setting<T>(
 
   /**
    * Declares a duration such as {@code 500ms}, {@code 30s}, {@code 5m}, {@code 1h} or {@code 1d}.
+   * One above 100 years means 100 years.
    */
   public static Setting<Duration> ofDuration(String name, String defaultText, String description) {
     return new Setting<>(
@@ -82,7 +86,9 @@ public record Setting<T>(
         description,
         text ->
             Duration.ofMillis(
-                parseQuantity(text, MILLIS_BY_UNIT, "a duration such as 500ms, 30s or 5m")));
+                Math.min(
+                    MAX_DURATION.toMillis(),
+                    parseQuantity(text, MILLIS_BY_UNIT, "a duration such as 500ms, 30s or 5m"))));
   }
 
   /** Declares a size such as {@code 4096}, {@code 50MB} or {@code 256MiB}. */
@@ -125,6 +131,12 @@ public record Setting<T>(
     if (unit == null) {
       throw new IllegalArgumentException("expected " + expectedForm);
     }
-    return Math.multiplyExact(Long.parseLong(matcher.group(1)), unit);
+    long count = Long.parseLong(matcher.group(1));
+    checkArgument(
+        count <= Long.MAX_VALUE / unit,
+        "expected at most %s%s",
+        Long.MAX_VALUE / unit,
+        matcher.group(2));
+    return count * unit;
   }
 }

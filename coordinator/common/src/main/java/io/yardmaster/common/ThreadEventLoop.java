@@ -65,7 +65,8 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   public Cancellable schedule(Duration delay, Runnable task) {
     try {
       ScheduledFuture<?> future =
-          executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+          executor.schedule(
+              () -> runTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
       return () -> cancelTimer(future);
     } catch (RejectedExecutionException _) {
       return () -> {};

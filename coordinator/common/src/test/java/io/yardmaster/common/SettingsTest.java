@@ -38,4 +38,10 @@ class SettingsTest {
     assertThatThrownBy(() -> Settings.of(Map.of("pasword", "secret")).validate(List.of(TIMEOUT)))
         .hasMessageContainingAll("Unknown setting: pasword.", "CHANGELOG.md");
   }
+
+  @Test
+  void limitsDurationToOneHundredYears() {
+    assertThat(Settings.DEFAULTS.with(TIMEOUT, "999999d").get(TIMEOUT))
+        .isEqualTo(Duration.ofDays(36_500));
+  }
 }

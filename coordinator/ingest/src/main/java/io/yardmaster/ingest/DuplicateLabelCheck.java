@@ -7,6 +7,7 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +33,13 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
     TransactionStatus earlier = metadata.getTransaction(result.txnId());
     return switch (metadata.getLoadPresence(earlier, request.table())) {
       case PRESENT -> result;
-      case PARTLY_REMOVED -> addNotice(result, "Some of its rows", catalog);
-      case REMOVED -> addNotice(result, "Its rows", catalog);
+      case POSSIBLY_REMOVED ->
+          addNotice(
+              result,
+              "A later TRUNCATE or DROP PARTITION may have removed its rows, and this request loaded nothing");
+      case PARTLY_REMOVED ->
+          addNotice(result, describeRemoval("Some of its rows", result, catalog));
+      case REMOVED -> addNotice(result, describeRemoval("Its rows", result, catalog));
       case OTHER_TABLE ->
           throw new YardmasterException(
               ErrorCode.LABEL_EXISTS,
@@ -43,7 +49,7 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
                       request.label(),
                       catalog
                           .findTable(earlier.getTableId())
-                          .map(table -> "table '%s'".formatted(table.name()))
+                          .map(this::describeTable)
                           .orElse("a dropped table"),
                       result.txnId(),
                       result.state(),
@@ -51,14 +57,20 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
     };
   }
 
-  private LoadResult addNotice(LoadResult result, String subject, Catalog catalog) {
+  private String describeTable(Table table) {
+    return table.id() == request.table().id()
+        ? "this table under an earlier name (check whether it still has those rows)"
+        : "table '%s'".formatted(table.name());
+  }
+
+  private static LoadResult addNotice(LoadResult result, String notice) {
     return new LoadResult(
-        result.txnId(),
-        result.state(),
-        result.duplicate(),
-        "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
-            .formatted(subject, describeRemedy(result, catalog)),
-        result.times());
+        result.txnId(), result.state(), result.duplicate(), notice, result.times());
+  }
+
+  private String describeRemoval(String subject, LoadResult earlier, Catalog catalog) {
+    return "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
+        .formatted(subject, describeRemedy(earlier, catalog));
   }
 
   private String describeRemedy(LoadResult earlier, Catalog catalog) {

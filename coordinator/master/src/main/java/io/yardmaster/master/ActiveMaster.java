@@ -67,7 +67,8 @@ final class ActiveMaster {
             repairs,
             nodeCommands);
     commands =
-        new CommandExecutor(term, nodes, placer, new ReplicaCreator(term, repairs, nodeCommands));
+        new CommandExecutor(
+            term, nodes, placer, new ReplicaCreator(term, repairs, nodeCommands), transactions);
 
     nodes.start(reports::requestReport);
     transactions.start();

@@ -99,6 +99,15 @@ public enum Feature {
   /** A new user has an id, to which its sessions and incidents belong. */
   ACCOUNT_IDS(3),
 
+  /** A pre-commit stores the names under which its load resolved the table. */
+  PRECOMMIT_TABLE_NAMES(3),
+
+  /** A swap exchanges the tables' lineages, and partition removals and overwrites are recorded. */
+  LABEL_LINEAGES(3),
+
+  /** Deletions conflict with the pre-commits whose sums fit only together with the stored ones. */
+  SUM_DELETION_CONFLICTS(3),
+
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3);
 

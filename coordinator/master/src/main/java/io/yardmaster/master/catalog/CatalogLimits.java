@@ -8,6 +8,7 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.TableDefinition;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ import java.util.Optional;
  */
 final class CatalogLimits {
   private static final int MAX_REPLICAS_PER_COMMAND = 1_000_000;
+
+  /** Half of a peer frame, which must hold the record together with its neighbors in the log. */
+  private static final int MAX_RECORD_BYTES = 32 << 20;
 
   /** Each ALTER TABLE or GRANT journals the whole definition twice. */
   private static final int MAX_DEFINITION_BYTES = 2 << 20;
@@ -89,6 +93,11 @@ final class CatalogLimits {
           "The statement would create %d replicas; the limits are %d for a statement, and max_replicas_per_node=%d on each of %d backends"
               .formatted(replicaCount, MAX_REPLICAS_PER_COMMAND, maxReplicasPerNode, nodeCount));
     }
+  }
+
+  /** Refuses a record that the master could append to its own log, but not replicate. */
+  static void checkRecordSize(CommandRecord record) {
+    checkSize("statement's journal record", 0, record.getSerializedSize(), MAX_RECORD_BYTES);
   }
 
   /** Call it once the command is replayed, whatever its outcome. */

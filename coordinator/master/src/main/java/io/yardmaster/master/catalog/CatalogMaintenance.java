@@ -1,10 +1,10 @@
 package io.yardmaster.master.catalog;
 
 import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
-import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
@@ -29,7 +29,8 @@ import java.util.Optional;
 public final class CatalogMaintenance {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  private record Change(Table table, Command command) {}
+  /** The commands that {@code table} needs, and why others could not be planned. */
+  private record Plan(Table table, List<Command> commands, Optional<String> failure) {}
 
   private final Term term;
   private final CommandExecutor commands;
@@ -48,7 +49,7 @@ public final class CatalogMaintenance {
 
   public void start() {
     term.schedule(INTERVAL, this::purgeExpiredObjects);
-    term.scheduleRepeatedly(INTERVAL, this::updateDynamicPartitions);
+    schedulePartitionUpdate();
   }
 
   private void purgeExpiredObjects() {
@@ -71,24 +72,38 @@ public final class CatalogMaintenance {
     }
   }
 
-  private void updateDynamicPartitions() {
+  private void schedulePartitionUpdate() {
+    term.schedule(INTERVAL, () -> updateTablesFrom(Long.MIN_VALUE));
+  }
+
+  /** One table at a time, so that the heap never holds the missing partitions of all tables. */
+  private void updateTablesFrom(long firstTableId) {
     Catalog catalog = term.getImage().catalog();
     Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
     term.computeInBackground(
-        () -> planChanges(catalog, now), changes -> changes.forEach(this::executeChange));
+        () -> findNextPlan(catalog, firstTableId, now),
+        plan -> plan.ifPresentOrElse(this::executePlan, this::schedulePartitionUpdate));
   }
 
-  private List<Change> planChanges(Catalog catalog, Instant now) {
-    List<Change> changes = new ArrayList<>();
-    for (Database database : catalog.listDatabases()) {
-      for (Table table : catalog.listTables(database)) {
-        DynamicPartitioning.parse(table.definition(), zone).stream()
-            .flatMap(rule -> rule.planCommands(table, now).stream())
-            .forEach(command -> changes.add(new Change(table, command)));
-        planExpiry(table, now).ifPresent(command -> changes.add(new Change(table, command)));
-      }
+  private Optional<Plan> findNextPlan(Catalog catalog, long firstTableId, Instant now) {
+    return catalog.tables().tailMap(firstTableId).values().stream()
+        .filter(table -> catalog.findTable(table.id()).isPresent())
+        .map(table -> planTable(table, now))
+        .filter(plan -> !plan.commands().isEmpty() || plan.failure().isPresent())
+        .findFirst();
+  }
+
+  private Plan planTable(Table table, Instant now) {
+    List<Command> planned = new ArrayList<>();
+    planExpiry(table, now).ifPresent(planned::add);
+    try {
+      DynamicPartitioning.parse(table.definition(), zone)
+          .ifPresent(rule -> planned.addAll(rule.planCommands(table, now)));
+      return new Plan(table, planned, Optional.empty());
+    } catch (RuntimeException e) {
+      // The properties are journaled, so every later master would fail in the same way.
+      return new Plan(table, planned, Optional.of(YardmasterException.from(e).getMessage()));
     }
-    return changes;
   }
 
   /** Drops the partitions of an INSERT OVERWRITE whose coordinator has died. */
@@ -105,19 +120,37 @@ public final class CatalogMaintenance {
         : Optional.of(Command.newBuilder().setDropTemporaryPartitions(drop).build());
   }
 
-  /** The alert ends with any change to the table, and returns if the command is refused again. */
-  private void executeChange(Change change) {
-    Table table = change.table();
+  private void executePlan(Plan plan) {
+    plan.failure().ifPresent(message -> raiseAlert(plan.table(), message));
+    executeNextCommand(plan.table(), plan.commands().iterator());
+  }
+
+  private void executeNextCommand(Table table, Iterator<Command> planned) {
+    boolean isPlanCurrent =
+        term.getImage()
+            .catalog()
+            .findTable(table.id())
+            .filter(current -> current.definition().equals(table.definition()))
+            .isPresent();
+    if (!planned.hasNext() || !isPlanCurrent) {
+      updateTablesFrom(table.id() + 1);
+      return;
+    }
     commands.executeCommand(
-        CommandRecord.newBuilder().setCommand(change.command()).build(),
+        CommandRecord.newBuilder().setCommand(planned.next()).build(),
         outcome -> {
           if (!Term.isAccepted(outcome)) {
-            term.raiseAlert(
-                "dynamic partitions " + table.id(),
-                image -> image.catalog().findTable(table.id()).equals(Optional.of(table)),
-                "Cannot update the dynamic partitions of table '%s': %s"
-                    .formatted(table.name(), outcome.getErrorMessage()));
+            raiseAlert(table, outcome.getErrorMessage());
           }
+          executeNextCommand(table, planned);
         });
+  }
+
+  /** The alert ends with any change to the table, and returns if the failure does. */
+  private void raiseAlert(Table table, String message) {
+    term.raiseAlert(
+        "dynamic partitions " + table.id(),
+        image -> image.catalog().findTable(table.id()).equals(Optional.of(table)),
+        "Cannot update the dynamic partitions of table '%s': %s".formatted(table.name(), message));
   }
 }

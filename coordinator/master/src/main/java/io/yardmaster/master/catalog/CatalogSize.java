@@ -36,6 +36,9 @@ record CatalogSize(long replicaCount, long byteCount) {
 
   private static final int REPLICA_BYTES = 32;
 
+  /** An entry of a linked hash map, with two boxed numbers. */
+  private static final int BASE_VERSION_BYTES = 100;
+
   /** Measures the whole catalog and the accounts, in time proportional to the object count. */
   static long estimateTotalBytes(MetadataImage image) {
     return measureObjectsFrom(image, Long.MIN_VALUE).byteCount()
@@ -127,6 +130,7 @@ record CatalogSize(long replicaCount, long byteCount) {
 
   private static long estimatePartitionBytes(PartitionDefinition partition) {
     return PARTITION_BYTES
+        + (long) BASE_VERSION_BYTES * partition.getStaging().getBaseVersionsCount()
         + estimateBytes(
             partition,
             partition.getLowerBound().getValuesCount()

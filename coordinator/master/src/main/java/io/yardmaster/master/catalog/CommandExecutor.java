@@ -9,6 +9,8 @@ import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.master.transaction.CatalogConflicts;
+import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -40,14 +42,20 @@ public final class CommandExecutor {
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final ReplicaCreator replicaCreator;
+  private final TransactionManager transactions;
   private final CatalogLimits limits;
 
   public CommandExecutor(
-      Term term, NodeMonitor nodes, ReplicaPlacer placer, ReplicaCreator replicaCreator) {
+      Term term,
+      NodeMonitor nodes,
+      ReplicaPlacer placer,
+      ReplicaCreator replicaCreator,
+      TransactionManager transactions) {
     this.term = term;
     this.nodes = nodes;
     this.placer = placer;
     this.replicaCreator = replicaCreator;
+    this.transactions = transactions;
     limits = new CatalogLimits(term, nodes, placer);
   }
 
@@ -71,8 +79,20 @@ public final class CommandExecutor {
       term.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
       return;
     }
+    transactions.orderCommand(
+        command,
+        onReplayed ->
+            proposeCommand(
+                request,
+                outcome -> {
+                  onReplayed.run();
+                  callback.accept(outcome);
+                }));
+  }
+
+  private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
     try {
-      Command completed = resolveGeneratedPartitions(command);
+      Command completed = resolveGeneratedPartitions(request.getCommand());
       proposeWithinLimits(
           request.toBuilder()
               .setCommand(completed)
@@ -91,6 +111,7 @@ public final class CommandExecutor {
   }
 
   private void proposeWithinLimits(CommandRecord record, Consumer<Outcome> callback) {
+    CatalogLimits.checkRecordSize(record);
     AppliedEntry preview =
         term.previewRecord(JournalRecord.newBuilder().setCommand(record).build());
     Outcome expectedOutcome = preview.outcomes().getFirst();
@@ -99,6 +120,7 @@ public final class CommandExecutor {
       proposeRefusal(record, expectedOutcome, callback);
       return;
     }
+    CatalogConflicts.checkPrecommits(term.getImage(), preview.image());
     CatalogLimits.Reservation reservation =
         limits.reserveCapacity(record.getCommand(), preview.image());
     proposeRecord(

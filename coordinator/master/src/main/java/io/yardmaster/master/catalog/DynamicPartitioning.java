@@ -1,5 +1,7 @@
 package io.yardmaster.master.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
@@ -54,6 +56,10 @@ public record DynamicPartitioning(
 
   private static final String PROPERTY_PREFIX = "dynamic_partition.";
   private static final int MAX_OFFSET = 4_096;
+
+  /** With the longest suffix, {@code yyyyMMddHH}, a partition name has 256 characters. */
+  private static final int MAX_PREFIX_LENGTH = 246;
+
   private static final ImmutableSet<String> SUPPORTED_PROPERTIES =
       ImmutableSet.of(
           "enable",
@@ -120,7 +126,14 @@ public record DynamicPartitioning(
                 defaultZone.getId(),
                 "a time zone such as Europe/Dublin or +08:00",
                 ZoneId::of),
-            properties.get("prefix", null, "text", text -> text),
+            properties.get(
+                "prefix",
+                null,
+                "at most %d characters".formatted(MAX_PREFIX_LENGTH),
+                text -> {
+                  checkArgument(text.length() <= MAX_PREFIX_LENGTH);
+                  return text;
+                }),
             columnKind,
             properties.getInt("buckets", 0, 0, Integer.MAX_VALUE),
             unit == PartitionPeriod.WEEK

@@ -69,7 +69,8 @@ record PropertyReader(Map<String, String> properties, String prefix) {
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,
-          "Invalid property '%s' = '%s': expected %s".formatted(prefix + name, text, expectedForm),
+          "Invalid property '%s' = '%.300s': expected %s"
+              .formatted(prefix + name, text, expectedForm),
           e);
     }
   }

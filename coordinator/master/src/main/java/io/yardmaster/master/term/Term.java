@@ -15,6 +15,7 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,6 +46,8 @@ public final class Term {
   private final JournalWriter journalWriter;
   private final PendingCommandQueue pendingCommands;
   private final Map<String, Alert> alerts = new TreeMap<>();
+  private final Map<Long, EventLoop.Cancellable> timersById = new HashMap<>();
+  private long nextTimerId;
   private boolean closed;
 
   /** {@code restartHandler} runs after {@link #restart}, and if a callback throws. */
@@ -181,7 +184,22 @@ public final class Term {
 
   @CanIgnoreReturnValue
   public EventLoop.Cancellable schedule(Duration delay, Runnable task) {
-    return environment.loop().schedule(delay, () -> runUnlessClosed(task));
+    environment.loop().checkThread();
+    long timerId = nextTimerId++;
+    EventLoop.Cancellable timer =
+        environment
+            .loop()
+            .schedule(
+                delay,
+                () -> {
+                  timersById.remove(timerId);
+                  runUnlessClosed(task);
+                });
+    timersById.put(timerId, timer);
+    return () -> {
+      timersById.remove(timerId);
+      timer.cancel();
+    };
   }
 
   public void scheduleRepeatedly(Duration interval, Runnable task) {
@@ -232,8 +250,11 @@ public final class Term {
     restartHandler.run();
   }
 
+  /** Also cancels the timers, which would retain the term's state for up to days. */
   public void close() {
     closed = true;
+    timersById.values().forEach(EventLoop.Cancellable::cancel);
+    timersById.clear();
   }
 
   private void runUnlessClosed(Runnable task) {

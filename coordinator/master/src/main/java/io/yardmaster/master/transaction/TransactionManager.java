@@ -10,12 +10,12 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
-import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
@@ -41,6 +41,7 @@ public final class TransactionManager {
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final LoadFences fences;
+  private final CommitBarrier barrier;
   private final PrecommitLimit precommitLimit;
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
@@ -75,6 +76,7 @@ public final class TransactionManager {
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
     fences = new LoadFences(term);
+    barrier = new CommitBarrier(term);
     precommitLimit = new PrecommitLimit(term);
   }
 
@@ -85,6 +87,29 @@ public final class TransactionManager {
         .map(UnfinishedTransaction::getStatus)
         .sorted(Comparator.comparingLong(TransactionStatus::getJournalIndex))
         .forEach(status -> advanceTransaction(status.getTxnId()));
+    abortIncompletePrecommits();
+  }
+
+  /**
+   * Runs {@code execution} once {@code command} can be checked against all earlier commits. It must
+   * run its argument when the command is replayed.
+   */
+  public void orderCommand(Command command, Consumer<Runnable> execution) {
+    if (!CatalogConflicts.needsBarrier(command, term.getImage())) {
+      execution.accept(() -> {});
+      return;
+    }
+    barrier.runExclusive(
+        release ->
+            execution.accept(
+                () -> {
+                  abortIncompletePrecommits();
+                  release.run();
+                }));
+  }
+
+  private void abortIncompletePrecommits() {
+    CatalogConflicts.listRequiredAborts(term.getImage()).forEach(abort -> abort(abort, _ -> {}));
   }
 
   public void commit(Commit commit, Consumer<Outcome> callback) {
@@ -187,20 +212,13 @@ public final class TransactionManager {
       hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, callback));
       return;
     }
-    awaitProposedCommits(() -> awaitTableVisible(tableId, callback));
+    barrier.awaitEarlierCommits(() -> awaitTableVisible(tableId, callback));
   }
 
   /** Rejects loads into the lease's partitions. Calls back once earlier ones are journaled. */
   public void fenceLoads(LoadFenceLease lease, Runnable callback) {
     fences.grantLease(lease);
-    awaitProposedCommits(callback);
-  }
-
-  private void awaitProposedCommits(Runnable callback) {
-    // A record without effect follows the commits that are still in flight.
-    term.propose(
-        JournalRecord.newBuilder().setReplicasCreated(ReplicasCreated.getDefaultInstance()),
-        _ -> callback.run());
+    barrier.awaitEarlierCommits(callback);
   }
 
   private void awaitTableVisible(long tableId, Runnable callback) {
@@ -231,21 +249,34 @@ public final class TransactionManager {
   }
 
   private void proposeCommit(Commit commit, Consumer<Outcome> callback) {
+    barrier.runShared(() -> proposeCommitOrAbort(commit, callback));
+  }
+
+  private void proposeCommitOrAbort(Commit commit, Consumer<Outcome> callback) {
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
     describeDivergence(commit.getPartitionsList())
+        .or(() -> CatalogConflicts.findRejectionReason(commit, term.getImage()))
         .or(() -> fences.findRejectionReason(commit))
         .or(() -> precommitLimit.tryReserveRowsets(commit))
         .map(reason -> Abort.newBuilder().setTxnId(commit.getTxnId()).setReason(reason))
         .ifPresentOrElse(
             abort -> abort(abort.addAllNodeIds(nodeIds).build(), callback),
-            () -> propose(JournalRecord.newBuilder().setCommit(commit), nodeIds, callback));
+            () ->
+                propose(
+                    JournalRecord.newBuilder()
+                        .setCommit(CatalogConflicts.removeUnusedNames(commit, term.getImage())),
+                    nodeIds,
+                    callback));
   }
 
   /** Ignores {@code refusalReason} if another request has decided the transaction meanwhile. */
   private void proposeSecondPhase(
       CommitPrecommitted record, Optional<String> refusalReason, Consumer<Outcome> callback) {
     if (refusalReason.isEmpty() || findPrecommitted(record.getTxnId()) == null) {
-      propose(JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback);
+      barrier.runShared(
+          () ->
+              propose(
+                  JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback));
       return;
     }
     Outcome rejection =
@@ -322,6 +353,7 @@ public final class TransactionManager {
       timer.cancel();
     }
     if (transaction != null) {
+      transaction.getPrecommitTxnIdsList().forEach(this::advanceTransaction);
       publisher.publish(transaction.getStatus());
     }
   }

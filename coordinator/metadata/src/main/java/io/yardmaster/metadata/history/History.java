@@ -6,8 +6,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
-import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -15,19 +15,17 @@ import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
-import io.yardmaster.metadata.proto.PartitionWrite;
-import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import java.nio.ByteBuffer;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +38,7 @@ public record History(VersionedStore store, MetadataImage image) {
 
   private static final byte LABEL_KEY = 'L';
   private static final byte ORIGINAL_TABLE_KEY = 'O';
+  private static final byte OVERWRITE_KEY = 'W';
   private static final byte TRANSACTION_KEY = 'T';
   private static final byte COMMAND_KEY = 'C';
   private static final byte RETIRED_REPLICA_KEY = 'R';
@@ -85,7 +84,7 @@ public record History(VersionedStore store, MetadataImage image) {
 
   /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
   public Stream<ExportedLabel> streamLabelsAfter(long databaseId, String previousLabel) {
-    Map<Long, Long> exportedTableIds = new HashMap<>();
+    LoadLocator locator = new LoadLocator(this);
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
     return store
         .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
@@ -96,9 +95,7 @@ public record History(VersionedStore store, MetadataImage image) {
             label ->
                 ExportedLabel.newBuilder()
                     .setDatabaseId(databaseId)
-                    .setTableId(
-                        exportedTableIds.computeIfAbsent(
-                            label.getTableId(), id -> findSuccessor(id).map(Table::id).orElse(id)))
+                    .setTableId(locator.getExportedTableId(label))
                     .setTxnId(label.getTxnId())
                     .setLabel(label.getLabel())
                     .build());
@@ -125,68 +122,48 @@ public record History(VersionedStore store, MetadataImage image) {
   public boolean keepsTable(LabelRelease release, long tableId) {
     List<Long> keptIds = release.getKeptTableIdsList();
     return Collections.binarySearch(keptIds, tableId) >= 0
-        || Collections.binarySearch(keptIds, getOriginalTableId(tableId)) >= 0;
+        || streamKeepingLineageIds(tableId)
+            .anyMatch(id -> Collections.binarySearch(keptIds, id) >= 0);
+  }
+
+  private LongStream streamKeepingLineageIds(long tableId) {
+    return image.supports(Feature.LABEL_LINEAGES)
+        ? getLineages(tableId).values().stream().mapToLong(TableLineage::getOriginalTableId)
+        : LongStream.of(getOriginalTableId(tableId));
   }
 
   public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
-    TableEvents events = table.events();
-    boolean isInherited =
-        events.getReplaceIndex() > load.getJournalIndex()
-            && getOriginalTableId(table.id()) == getOriginalTableId(load.getTableId());
-    if (!isInherited && load.getTableId() != table.id() && load.getTableId() != UNKNOWN_TABLE_ID) {
-      return LoadPresence.OTHER_TABLE;
-    }
-    if (isInherited || load.getPartitionsCount() == 0) {
-      return events.getTruncateIndex() > load.getJournalIndex()
-          ? LoadPresence.REMOVED
-          : LoadPresence.PRESENT;
-    }
-    long liveCount =
-        load.getPartitionsList().stream()
-            .map(PartitionWrite::getPartitionId)
-            .filter(
-                id ->
-                    image.partitions().containsKey(id)
-                        && !image.catalog().recycleBin().containsKey(id))
-            .count();
-    if (liveCount == 0) {
-      return LoadPresence.REMOVED;
-    }
-    return liveCount < load.getPartitionsCount()
-        ? LoadPresence.PARTLY_REMOVED
-        : LoadPresence.PRESENT;
+    return new LoadLocator(this).getPresence(load, table);
   }
 
-  /** Returns the live table that replaced {@code tableId}, if that one is dropped. */
-  private Optional<Table> findSuccessor(long tableId) {
-    Catalog catalog = image.catalog();
-    if (catalog.findTable(tableId).isPresent()) {
-      return Optional.empty();
-    }
-    long originalId = getOriginalTableId(tableId);
-    return catalog.tables().values().stream()
-        .filter(
-            table ->
-                table.events().getReplaceIndex() > 0
-                    && catalog.findTable(table.id()).isPresent()
-                    && getOriginalTableId(table.id()) == originalId)
-        .max(Comparator.comparingLong(Table::id));
+  /** Returns the lineages that the table has joined, by journal index. It starts in its own. */
+  NavigableMap<Long, TableLineage> getLineages(long tableId) {
+    return store.findVersions(createKey(ORIGINAL_TABLE_KEY, tableId), TableLineage.parser());
   }
 
   /** Returns the first table in the chain of replacements that {@code tableId} is part of. */
   public long getOriginalTableId(long tableId) {
     return store
-        .find(createKey(ORIGINAL_TABLE_KEY, tableId), Int64Value.parser())
-        .map(Int64Value::getValue)
+        .find(createKey(ORIGINAL_TABLE_KEY, tableId), TableLineage.parser())
+        .map(TableLineage::getOriginalTableId)
         .orElse(tableId);
   }
 
-  public void putReplacement(long replacedTableId, long newTableId) {
-    long originalId = getOriginalTableId(replacedTableId);
-    // Two tables can be swapped any number of times, and each write adds a version to the value.
-    if (originalId != getOriginalTableId(newTableId)) {
-      store.put(createKey(ORIGINAL_TABLE_KEY, newTableId), Int64Value.of(originalId));
+  public void putLineage(long tableId, TableLineage lineage) {
+    if (lineage.getOriginalTableId() != getOriginalTableId(tableId)) {
+      store.put(createKey(ORIGINAL_TABLE_KEY, tableId), lineage);
     }
+  }
+
+  /** Records that temporary partitions replaced {@code partitionId} at {@code journalIndex}. */
+  public void putOverwrite(long partitionId, long journalIndex) {
+    store.put(createKey(OVERWRITE_KEY, partitionId), Int64Value.of(journalIndex));
+  }
+
+  Optional<Long> findOverwriteIndex(long partitionId) {
+    return store
+        .find(createKey(OVERWRITE_KEY, partitionId), Int64Value.parser())
+        .map(Int64Value::getValue);
   }
 
   /**

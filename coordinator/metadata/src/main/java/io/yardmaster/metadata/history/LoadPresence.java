@@ -4,6 +4,8 @@ package io.yardmaster.metadata.history;
 public enum LoadPresence {
   /** The load went to this table, or to one that it replaced. */
   PRESENT,
+  /** Its table or partitions were replaced, and a partition that may have had the rows is gone. */
+  POSSIBLY_REMOVED,
   /** Some of the partitions that the load wrote were truncated or dropped since. */
   PARTLY_REMOVED,
   REMOVED,

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +100,19 @@ public final class VersionedStore {
         .map(Write::content)
         .or(() -> findVisibleContent(store.get(key)))
         .map(content -> parse(content, parser));
+  }
+
+  /** Returns each value of {@code key} by the journal index that wrote it. */
+  <T> NavigableMap<Long, T> findVersions(ByteString key, Parser<T> parser) {
+    NavigableMap<Long, T> versions = new TreeMap<>();
+    for (HistoryValue.Version version : getVisibleVersions(store.get(key))) {
+      versions.put(version.getJournalIndex(), parse(version.getContent(), parser));
+    }
+    Write buffered = bufferedWrites.get(key);
+    if (buffered != null) {
+      versions.put(journalIndex + 1, parse(buffered.content(), parser));
+    }
+    return versions;
   }
 
   /** Scans flushed values only, lazily and in pages. */

@@ -181,12 +181,18 @@ public final class JournalReplay {
       case ADD_PARTITIONS ->
           partitions.addPartitions(command.getAddPartitions(), record.getPlacementsList());
       case RENAME_PARTITION -> partitions.renamePartition(command.getRenamePartition());
-      case REPLACE_PARTITIONS -> replacements.replacePartitions(command.getReplacePartitions());
+      case REPLACE_PARTITIONS -> {
+        replacements.replacePartitions(command.getReplacePartitions());
+        labels.recordOverwrite(command.getReplacePartitions());
+      }
       case DROP_TEMPORARY_PARTITIONS ->
           replacements.dropTemporaryPartitions(command.getDropTemporaryPartitions());
       case DROP_DATABASE -> recycleBin.dropDatabase(command.getDropDatabase());
       case DROP_TABLE -> recycleBin.dropTable(command.getDropTable());
-      case DROP_PARTITIONS -> recycleBin.dropPartitions(command.getDropPartitions());
+      case DROP_PARTITIONS -> {
+        recycleBin.dropPartitions(command.getDropPartitions());
+        labels.recordPartitionRemoval(command.getDropPartitions().getTableId());
+      }
       case TRUNCATE -> {
         recycleBin.truncate(command.getTruncate(), record.getPlacementsList());
         labels.recordTruncation(command.getTruncate());

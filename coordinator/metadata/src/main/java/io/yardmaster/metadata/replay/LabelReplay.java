@@ -5,14 +5,15 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -24,19 +25,59 @@ record LabelReplay(MetadataDelta delta) {
     if (!delta.toImage().supports(Feature.LABEL_LIFECYCLE)) {
       return;
     }
-    TableEvents events = TableEvents.newBuilder().setReplaceIndex(delta.journalIndex).build();
-    for (long tableId : List.of(command.getTableId(), command.getOtherTableId())) {
-      delta.catalog.findTable(tableId).ifPresent(table -> putEvents(table, events));
+    joinLineage(command.getOtherTableId(), command.getTableId(), /* isSwappedOut= */ false);
+    if (command.getDropTable()) {
+      return;
     }
-    delta.writeHistory(
-        history -> history.putReplacement(command.getTableId(), command.getOtherTableId()));
+    if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
+      joinLineage(command.getTableId(), command.getOtherTableId(), /* isSwappedOut= */ true);
+    } else {
+      inheritEvents(command.getTableId(), command.getOtherTableId());
+    }
+  }
+
+  private void joinLineage(long tableId, long predecessorId, boolean isSwappedOut) {
+    inheritEvents(tableId, predecessorId);
+    TableLineage lineage =
+        TableLineage.newBuilder()
+            .setOriginalTableId(delta.history.getOriginalTableId(predecessorId))
+            .setSwappedOut(isSwappedOut)
+            .build();
+    delta.writeHistory(history -> history.putLineage(tableId, lineage));
+  }
+
+  private void inheritEvents(long tableId, long predecessorId) {
+    MetadataImage before = delta.history.image();
+    TableEvents.Builder events =
+        before.supports(Feature.LABEL_LINEAGES)
+            ? before.catalog().getTable(predecessorId).events().toBuilder()
+            : TableEvents.newBuilder();
+    putEvents(delta.catalog.getTable(tableId), events.setReplaceIndex(delta.journalIndex).build());
   }
 
   void recordTruncation(Command.Truncate command) {
-    if (command.getPartitionNamesCount() == 0
-        && delta.toImage().supports(Feature.LABEL_LIFECYCLE)) {
+    if (command.getPartitionNamesCount() > 0) {
+      recordPartitionRemoval(command.getTableId());
+    } else if (delta.toImage().supports(Feature.LABEL_LIFECYCLE)) {
       Table table = delta.catalog.getTable(command.getTableId());
       putEvents(table, table.events().toBuilder().setTruncateIndex(delta.journalIndex).build());
+    }
+  }
+
+  void recordPartitionRemoval(long tableId) {
+    if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
+      Table table = delta.catalog.getTable(tableId);
+      putEvents(
+          table, table.events().toBuilder().setPartitionRemovalIndex(delta.journalIndex).build());
+    }
+  }
+
+  void recordOverwrite(Command.ReplacePartitions command) {
+    if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
+      for (Command.ReplacePartitions.Removal removal : command.getRemovalsList()) {
+        delta.writeHistory(
+            history -> history.putOverwrite(removal.getPartitionId(), delta.journalIndex));
+      }
     }
   }
 

@@ -27,6 +27,20 @@ record SumBoundReplay(MetadataDelta delta) {
             write ->
                 !wasRead(commit, write.getPartitionId())
                     || hasPrecommit.test(write.getPartitionId()))
+        .findFirst()
+        .or(() -> findUnsafeDeletion(commit));
+  }
+
+  /** Returns a deletion of stored sums without which those of a pre-commit could wrap. */
+  private Optional<PartitionWrite> findUnsafeDeletion(Commit commit) {
+    if (!delta.toImage().supports(Feature.SUM_DELETION_CONFLICTS)) {
+      return Optional.empty();
+    }
+    LongPredicate needsStoredSums =
+        delta.indexWrites(
+            commit.getTableId(), TransactionState.PRECOMMITTED, write -> write.getSumBound() >= 1);
+    return commit.getPartitionsList().stream()
+        .filter(write -> write.getDeletesKeys() && needsStoredSums.test(write.getPartitionId()))
         .findFirst();
   }
 

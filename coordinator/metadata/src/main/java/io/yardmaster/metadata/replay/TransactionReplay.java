@@ -296,12 +296,17 @@ record TransactionReplay(MetadataDelta delta) {
 
   private TransactionStatus markPrecommitted(TransactionStatus previous, Commit commit) {
     TransactionStatus status = changeState(previous, TransactionState.PRECOMMITTED).build();
-    putUnfinished(
+    UnfinishedTransaction.Builder transaction =
         UnfinishedTransaction.newBuilder()
             .setStatus(status)
             .setStaged(commit.getStaged())
             .setRows(commit.getRows())
-            .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis()));
+            .setPrecommitTimeoutMillis(commit.getPrecommitTimeoutMillis());
+    if (commit.getLabelsCount() > 0 && delta.toImage().supports(Feature.PRECOMMIT_TABLE_NAMES)) {
+      LoadLabel label = commit.getLabels(0);
+      transaction.setDatabaseName(label.getDatabaseName()).setTableName(label.getTableName());
+    }
+    putUnfinished(transaction);
     return status;
   }
 

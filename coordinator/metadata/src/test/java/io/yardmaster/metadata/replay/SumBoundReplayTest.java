@@ -55,6 +55,24 @@ class SumBoundReplayTest extends ReplayTestBase {
     assertThat(getPartition("p10").hasSumBound()).isFalse();
   }
 
+  @Test
+  void refusesDeletionOfSumsThatOffsetPrecommittedRows() {
+    Commit.Builder precommit = newCheckedCommit("a").setPrecommitTimeoutMillis(1000);
+    precommit.getPartitionsBuilder(0).setSumBound(1.3);
+    long txnId = commit(precommit).getTxnId();
+    assertThat(commit(createDeletion()).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+
+    commitPrecommitted(txnId);
+    commit(newCheckedCommit("b").setPrecommitTimeoutMillis(1000));
+    assertThat(commit(createDeletion()).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  private Commit.Builder createDeletion() {
+    Commit.Builder commit = newCommit("deletion", 1, 2, 3);
+    commit.getPartitionsBuilder(0).setDeletesKeys(true);
+    return commit;
+  }
+
   private void setBound(long version) {
     execute(
         Command.newBuilder()

@@ -32,21 +32,28 @@ record TemporaryPartitions(StatementContext context, Table table) {
    * Records the versions from which the user starts, so that a replacement can detect later loads.
    */
   List<PartitionDefinition> definePartitions(List<PartitionDefinition> definitions) {
+    Staging staging = captureBaseVersions();
     List<PartitionDefinition> results = new ArrayList<>();
     for (PartitionDefinition definition : definitions) {
-      PartitionDefinition temporary =
-          definition.toBuilder().setStaging(Staging.getDefaultInstance()).build();
+      PartitionDefinition temporary = definition.toBuilder().setStaging(staging).build();
       if (temporary.getListKeysCount() == 0) {
         temporary = table.partitions().resolveLowerBound(temporary);
       }
-      Staging.Builder staging = Staging.newBuilder();
-      for (PartitionIndex.Entry entry : table.partitions().listOverlapping(temporary)) {
-        staging.putBaseVersions(
-            entry.id(), context.getImage().getPartition(entry.id()).visibleVersion());
-      }
-      results.add(temporary.toBuilder().setStaging(staging).build());
+      results.add(temporary);
     }
     return results;
+  }
+
+  /** Covers all partitions, because without {@code strict_range} any of them can be replaced. */
+  private Staging captureBaseVersions() {
+    Staging.Builder staging = Staging.newBuilder();
+    for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
+      Partition partition = context.getImage().getPartition(entry.id());
+      if (!partition.isEmpty()) {
+        staging.putBaseVersions(entry.id(), partition.visibleVersion());
+      }
+    }
+    return staging.build();
   }
 
   void dropPartition(DropTemporaryPartitionContext clause) {
@@ -81,8 +88,13 @@ record TemporaryPartitions(StatementContext context, Table table) {
     Map<Long, Long> baseVersions = findBaseVersions(replacements);
     for (PartitionIndex.Entry entry : replaced) {
       long version =
-          baseVersions.getOrDefault(
-              entry.id(), context.getImage().getPartition(entry.id()).visibleVersion());
+          baseVersions.computeIfAbsent(
+              entry.id(),
+              id ->
+                  replacements.stream()
+                      .mapToLong(replacement -> getBaseVersion(replacement, id))
+                      .min()
+                      .orElseThrow());
       command
           .addRemovalsBuilder()
           .setPartitionId(entry.id())
@@ -104,16 +116,20 @@ record TemporaryPartitions(StatementContext context, Table table) {
   }
 
   /** A regular partition that is younger than a temporary one counts from its initial version. */
+  private static long getBaseVersion(PartitionIndex.Entry replacement, long partitionId) {
+    return replacement
+        .definition()
+        .getStaging()
+        .getBaseVersionsOrDefault(partitionId, Partition.INITIAL_VERSION);
+  }
+
+  /** Returns the base version of each partition that one of {@code replacements} overlaps. */
   private Map<Long, Long> findBaseVersions(List<PartitionIndex.Entry> replacements) {
     Map<Long, Long> versions = new HashMap<>();
     for (PartitionIndex.Entry replacement : replacements) {
-      Staging staging = replacement.definition().getStaging();
       for (PartitionIndex.Entry entry :
           table.partitions().listOverlapping(replacement.definition())) {
-        versions.merge(
-            entry.id(),
-            staging.getBaseVersionsOrDefault(entry.id(), Partition.INITIAL_VERSION),
-            Math::min);
+        versions.merge(entry.id(), getBaseVersion(replacement, entry.id()), Math::min);
       }
     }
     return versions;

@@ -8,8 +8,6 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.history.History;
-import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -24,9 +22,7 @@ import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +46,7 @@ public final class TransactionListing {
   private final StatementContext context;
   private final MetadataView metadata;
   private final Database database;
-  private final Map<Long, Optional<Table>> successorsByTableId = new HashMap<>();
+  private final Predicate<TransactionStatus> removedLoadFilter;
 
   public TransactionListing(ShowTransactionsStatementContext statement, StatementContext context) {
     String databaseName = CatalogListings.resolveDatabase(statement.databaseClause(), context);
@@ -58,6 +54,7 @@ public final class TransactionListing {
     this.context = context;
     this.metadata = context.getCluster().metadata();
     this.database = context.getImage().catalog().getDatabase(databaseName);
+    this.removedLoadFilter = metadata.createRemovedLoadFilter();
   }
 
   /** Without a condition, lists the transactions that are pre-committed or not yet visible. */
@@ -136,25 +133,7 @@ public final class TransactionListing {
 
   /** The Kafka connector skips the offsets of every label that a prefix search returns. */
   private boolean isRemoved(Row row) {
-    TransactionStatus load = row.status();
-    return load.getTableId() != History.UNKNOWN_TABLE_ID
-        && context
-            .getImage()
-            .catalog()
-            .findTable(load.getTableId())
-            .or(
-                () ->
-                    successorsByTableId.computeIfAbsent(
-                        load.getTableId(), _ -> findSuccessor(load)))
-            .map(table -> metadata.getLoadPresence(load, table) == LoadPresence.REMOVED)
-            .orElse(true);
-  }
-
-  /** Returns the table that replaced the dropped table of {@code load}. */
-  private Optional<Table> findSuccessor(TransactionStatus load) {
-    return context.getImage().catalog().listTables(database).stream()
-        .filter(table -> metadata.getLoadPresence(load, table) != LoadPresence.OTHER_TABLE)
-        .max(Comparator.comparingLong(Table::id));
+    return removedLoadFilter.test(row.status());
   }
 
   private @Nullable String getTableName(Row row) {

@@ -45,7 +45,6 @@ import io.yardmaster.statement.support.Tables;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** INSERT and CREATE TABLE AS SELECT. */
@@ -64,14 +63,8 @@ public final class InsertStatements {
   }
 
   public StatementResult insertRows(InsertStatementContext statement) {
-    Table table =
-        context.getTable(Privilege.LOAD_PRIV, context.resolveTableName(statement.qualifiedName()));
-    List<String> partitionNames = Clauses.decodePartitionNames(statement.partitionSelection());
-    LoadRequest.Builder request =
-        createRequest(
-                statement,
-                statement.temporary == null ? table : table.viewTemporaryPartitions(partitionNames))
-            .setPartitionNames(partitionNames);
+    Table table = resolveTable(statement);
+    LoadRequest.Builder request = createRequest(statement, table);
     if (statement.overwrite == null) {
       return loadSource(statement, request.build());
     }
@@ -80,19 +73,29 @@ public final class InsertStatements {
       throw Syntax.createUnsupportedError("INSERT OVERWRITE with a label or a temporary partition");
     }
     context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
-    List<PartitionIndex.Entry> partitions = table.selectPartitions(partitionNames);
-    Supplier<StatementResult> overwrite =
-        () -> overwritePartitions(statement, request, table, partitions);
     return context.getVariables().isEnabled(SystemVariables.OVERWRITE_REJECTS_LOADS)
-        ? new LoadFence(context, partitions).runFenced(overwrite)
-        : overwrite.get();
+        ? new LoadFence(context, table.selectPartitions(decodePartitionNames(statement)))
+            .runFenced(() -> overwritePartitions(statement))
+        : overwritePartitions(statement);
   }
 
-  private StatementResult overwritePartitions(
-      InsertStatementContext statement,
-      LoadRequest.Builder request,
-      Table table,
-      List<PartitionIndex.Entry> partitions) {
+  private Table resolveTable(InsertStatementContext statement) {
+    Table table =
+        context.getTable(Privilege.LOAD_PRIV, context.resolveTableName(statement.qualifiedName()));
+    return statement.temporary == null
+        ? table
+        : table.viewTemporaryPartitions(decodePartitionNames(statement));
+  }
+
+  private static List<String> decodePartitionNames(InsertStatementContext statement) {
+    return Clauses.decodePartitionNames(statement.partitionSelection());
+  }
+
+  /** Resolves the target again, because a fence replaces the snapshot that the query will read. */
+  private StatementResult overwritePartitions(InsertStatementContext statement) {
+    Table table = resolveTable(statement);
+    LoadRequest.Builder request = createRequest(statement, table);
+    List<PartitionIndex.Entry> partitions = table.selectPartitions(decodePartitionNames(statement));
     try (PartitionOverwrite overwrite = new PartitionOverwrite(context, table)) {
       if (statement.detected == null) {
         overwrite.createCopies(partitions);
@@ -163,7 +166,8 @@ public final class InsertStatements {
 
   private LoadRequest.Builder createRequest(InsertStatementContext statement, Table table) {
     TableDefinition definition = table.definition();
-    LoadRequest.Builder request = SqlLoads.createRequest(table, context);
+    LoadRequest.Builder request =
+        SqlLoads.createRequest(table, context).setPartitionNames(decodePartitionNames(statement));
     if (statement.label != null) {
       request.setLabel(Clauses.decodeNameOrString(statement.label));
     }

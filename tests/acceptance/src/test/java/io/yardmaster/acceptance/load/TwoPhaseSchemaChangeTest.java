@@ -1,6 +1,7 @@
 package io.yardmaster.acceptance.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,13 +38,16 @@ class TwoPhaseSchemaChangeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 20_000})
-  void commitsRemainingRowsAfterPartitionIsDroppedWithForce(int repeatCount) {
+  void abortsWholePrecommitWhenPartitionIsDroppedWithForce(int repeatCount) {
     database.executeSql(
         "CREATE TABLE $db.t (k INT) UNIQUE KEY(k) PARTITION BY LIST(k) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2)) DISTRIBUTED BY HASH(k) BUCKETS 1");
     database.loadRows("t", "1\n2\n".repeat(repeatCount), "two_phase_commit:true", "label:both");
 
     database.executeSql("ALTER TABLE $db.t DROP PARTITION p1 FORCE");
-    database.commitLabel("both");
+    assertThatThrownBy(() -> database.commitLabel("both"))
+        .hasMessageContainingAll("ABORTED", "with FORCE");
+    assertThat(database.executeSql("SELECT k FROM $db.t")).isEmpty();
+    database.loadRows("t", "2", "label:both");
 
     assertThat(database.executeSql("SELECT k FROM $db.t")).containsExactly("[2]");
   }

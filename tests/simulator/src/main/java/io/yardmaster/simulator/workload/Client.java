@@ -95,6 +95,10 @@ final class Client {
         _ -> {});
   }
 
+  MetadataImage getCommittedImage() {
+    return cluster.getCommittedImage();
+  }
+
   /** Describes a request that a living coordinator has not answered. */
   Optional<String> findUnansweredRequest() {
     return pendingRequests.stream()

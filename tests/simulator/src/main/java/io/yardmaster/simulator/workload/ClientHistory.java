@@ -120,10 +120,17 @@ final class ClientHistory {
     load.unrefusedCommitCount--;
   }
 
-  /** A pre-commit that a client was told about ends only by request or by its timeout. */
-  void checkPrecommitAbort(LabeledLoad load, Duration precommitTimeout) {
+  /** A pre-commit that a client was told about ends only by request, timeout or FORCE. */
+  void checkPrecommitAbort(
+      LabeledLoad load, Duration precommitTimeout, Set<Long> unpurgedPartitionIds) {
     scheduler.checkRule(
-        load.abortRequested || scheduler.nanoTime() - load.startNanos >= precommitTimeout.toNanos(),
+        load.abortRequested
+            || load.attempts.stream()
+                .anyMatch(
+                    attempt ->
+                        !attempt.refused
+                            && !unpurgedPartitionIds.containsAll(attempt.rowPartitionIds))
+            || scheduler.nanoTime() - load.startNanos >= precommitTimeout.toNanos(),
         Rule.S5,
         "The acknowledged pre-commit of label=%s was aborted without cause",
         load.label);

@@ -233,7 +233,8 @@ record LoadClient(
           if (result.state() == TransactionState.VISIBLE) {
             history.recordVisibility(load);
           } else if (result.state() == TransactionState.ABORTED) {
-            history.checkPrecommitAbort(load, precommitTimeout);
+            history.checkPrecommitAbort(
+                load, precommitTimeout, client.getCommittedImage().partitions().keySet());
           } else if (result.state() == TransactionState.PRECOMMITTED) {
             history.recordCommitRefusal(load);
           }

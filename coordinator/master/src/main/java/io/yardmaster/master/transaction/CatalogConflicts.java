@@ -1,0 +1,141 @@
+package io.yardmaster.master.transaction;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Abort;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The rules that keep a write in the table that it named. A load that is still open fails, and can
+ * be retried. A pre-committed one cannot, so the DDL is refused instead.
+ */
+public final class CatalogConflicts {
+  private CatalogConflicts() {}
+
+  /** Returns whether {@code command} has conflicts with commits that replay does not decide. */
+  static boolean needsBarrier(Command command, MetadataImage image) {
+    boolean isDropUnchecked = !image.supports(Feature.DROP_REFUSES_PRECOMMIT);
+    return switch (command.getKindCase()) {
+      case SWAP_TABLES, RENAME_TABLE, RENAME_DATABASE, RECOVER -> true;
+      case DROP_DATABASE -> isDropUnchecked || command.getDropDatabase().getForce();
+      case DROP_TABLE -> isDropUnchecked || command.getDropTable().getForce();
+      case DROP_PARTITIONS -> isDropUnchecked || command.getDropPartitions().getForce();
+      case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
+      case TRUNCATE -> command.getTruncate().getForce();
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns a reason if a name that {@code commit} resolved now refers to another table. A
+   * pre-commit also fails if the name is free, since a CREATE TABLE may be in flight.
+   */
+  static Optional<String> findRejectionReason(Commit commit, MetadataImage image) {
+    Catalog catalog = image.catalog();
+    if (image.unfinishedTransactions().containsKey(commit.getTxnId())
+        || catalog.findTable(commit.getTableId()).isEmpty()) {
+      return Optional.empty(); // Replay repeats its decision, or reports the drop.
+    }
+    return commit.getLabelsList().stream()
+        .filter(label -> !label.getTableName().isEmpty())
+        .filter(
+            label ->
+                catalog
+                    .findTable(label.getDatabaseName(), label.getTableName())
+                    .map(table -> table.id() != commit.getTableId())
+                    .orElse(commit.getPrecommitTimeoutMillis() > 0))
+        .findFirst()
+        .map(
+            label ->
+                "table '%s.%s' was replaced or renamed during the load"
+                    .formatted(label.getDatabaseName(), label.getTableName()));
+  }
+
+  /** Returns {@code commit} without the names that replay does not store. */
+  static Commit removeUnusedNames(Commit commit, MetadataImage image) {
+    if (commit.getPrecommitTimeoutMillis() > 0 && image.supports(Feature.PRECOMMIT_TABLE_NAMES)) {
+      return commit;
+    }
+    Commit.Builder result = commit.toBuilder().clearLabels();
+    for (LoadLabel label : commit.getLabelsList()) {
+      result.addLabels(label.toBuilder().clearDatabaseName().clearTableName());
+    }
+    return result.build();
+  }
+
+  /** Throws if the command that results in {@code after} takes a pre-commit's name or rows. */
+  public static void checkPrecommits(MetadataImage before, MetadataImage after) {
+    for (UnfinishedTransaction transaction : before.unfinishedTransactions().values()) {
+      TransactionStatus status = transaction.getStatus();
+      Table table = before.catalog().findTable(status.getTableId()).orElse(null);
+      if (table != null
+          && status.getState() == TransactionState.PRECOMMITTED
+          && status.getPartitionsCount() > 0
+          && (losesName(transaction, table, before.catalog(), after.catalog())
+              || isRecycled(status, before.catalog(), after.catalog()))) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_TRANSACTION_STATE,
+            "Cannot drop rows of table '%s' or reassign its name: txnId=%d with label=%s is pre-committed. Retry after its commit or abort"
+                .formatted(table.name(), status.getTxnId(), status.getFirstLabel()));
+      }
+    }
+  }
+
+  /** Returns an abort for each pre-commit that could commit only a part of its rows. */
+  static List<Abort> listRequiredAborts(MetadataImage image) {
+    return image.unfinishedTransactions().values().stream()
+        .map(UnfinishedTransaction::getStatus)
+        .filter(status -> status.getState() == TransactionState.PRECOMMITTED)
+        .filter(
+            status ->
+                status.getPartitionsList().stream()
+                    .anyMatch(write -> !image.partitions().containsKey(write.getPartitionId())))
+        .map(
+            status ->
+                Abort.newBuilder()
+                    .setTxnId(status.getTxnId())
+                    .setReason("one of its partitions was dropped or truncated with FORCE")
+                    .build())
+        .toList();
+  }
+
+  private static boolean losesName(
+      UnfinishedTransaction precommit, Table table, Catalog before, Catalog after) {
+    if (precommit.getTableName().isEmpty()) {
+      // Without the stored name, a later command that takes it could not be refused.
+      return after.findTable(table.id()).isPresent()
+          && !findTableId(after, before.getDatabaseOf(table).name(), table.name())
+              .equals(Optional.of(table.id()));
+    }
+    Optional<Long> namedId =
+        findTableId(after, precommit.getDatabaseName(), precommit.getTableName());
+    return namedId.filter(id -> id != table.id()).isPresent()
+        && !namedId.equals(
+            findTableId(before, precommit.getDatabaseName(), precommit.getTableName()));
+  }
+
+  private static boolean isRecycled(TransactionStatus status, Catalog before, Catalog after) {
+    return Stream.concat(
+            Stream.of(status.getDatabaseId(), status.getTableId()),
+            status.getPartitionsList().stream().map(PartitionWrite::getPartitionId))
+        .anyMatch(id -> after.recycleBin().containsKey(id) && !before.recycleBin().containsKey(id));
+  }
+
+  private static Optional<Long> findTableId(
+      Catalog catalog, String databaseName, String tableName) {
+    return catalog.findTable(databaseName, tableName).map(Table::id);
+  }
+}

@@ -1,0 +1,180 @@
+package io.yardmaster.metadata.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.Staging;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which table answers for a label after replacements (S7). */
+class LabelInheritanceTest extends ReplayTestBase {
+  @Override
+  int getInitialFeatureLevel() {
+    return 2;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsLabelAfterPredecessorReplacesThirdTable(int levelOfSwaps) {
+    raiseFeatureLevel(levelOfSwaps);
+    rebuildTable("first");
+    TransactionStatus load = loadTable("events");
+    rebuildTable("second");
+    createTable("archive");
+    swapTables("archive", "second");
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+
+    raiseFeatureLevel(3);
+    for (String name : List.of("first", "second", "archive")) {
+      execute(
+          Command.newBuilder()
+              .setDropTable(
+                  Command.DropTable.newBuilder().setTableId(getTable(name).id()).setForce(true)));
+    }
+    execute(
+        Command.newBuilder()
+            .setReleaseLabels(Command.ReleaseLabels.newBuilder().setDatabase("freight")));
+
+    assertExportedTable("events");
+  }
+
+  @Test
+  void sharedStagingTableCarriesNoLabelToSecondTable() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    rebuildTable("staging");
+    createTable("west");
+    swapTables("west", "staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+    assertThat(getPresence(load, "west")).isEqualTo("OTHER_TABLE");
+    assertThat(getPresence(load, "staging")).isEqualTo("OTHER_TABLE");
+    assertExportedTable("events");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void loadIntoStagingTableFollowsItsRows(int level) {
+    raiseFeatureLevel(level);
+    createTable("staging");
+    TransactionStatus load = loadTable("staging");
+    truncateTable("events");
+    swapTables("events", "staging");
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+
+    rebuildTable("next");
+
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+  }
+
+  @Test
+  void labelSurvivesAlternatingTables() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    createTable("staging");
+    for (int i = 0; i < 4; i++) {
+      swapTables("events", "staging");
+      truncateTable("staging");
+
+      assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+      assertExportedTable("events");
+    }
+  }
+
+  @Test
+  void truncationSurvivesReplacement() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    truncateTable("events");
+    rebuildTable("staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("REMOVED");
+  }
+
+  @Test
+  void reportsTruncatedPartitionAfterReplacement() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    rebuildTable("staging");
+    truncateTable("events", "p10");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @Test
+  void overwrittenPartitionKeepsItsLabelsUntilTruncation() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    Command.Builder addition = Command.newBuilder();
+    addition
+        .getAddPartitionsBuilder()
+        .setTableId(tableId)
+        .addPartitions(defineLessThan(10).setName("copy").setStaging(Staging.getDefaultInstance()));
+    Command.ReplacePartitions.Builder replacement =
+        Command.ReplacePartitions.newBuilder().setTableId(tableId);
+    replacement.addRemovalsBuilder().setPartitionId(getPartition("p10").id());
+    replacement
+        .addAdditionsBuilder()
+        .setPartitionId(execute(addition, 1).getPartitionIds(0))
+        .setNewName("p10");
+    assertThat(execute(Command.newBuilder().setReplacePartitions(replacement)).getErrorCode())
+        .isEmpty();
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+
+    truncateTable("events");
+
+    assertThat(getPresence(load, "events")).isEqualTo("REMOVED");
+  }
+
+  private TransactionStatus loadTable(String name) {
+    Partition partition = image.getPartition(getTable(name).getPartition("p10").id());
+    TransactionStatus load = commit(newCommit(partition, "batch", 1, 2, 3));
+    markVisible(load.getTxnId(), image.journalIndex());
+    return load;
+  }
+
+  private void rebuildTable(String stagingName) {
+    createTable(stagingName);
+    swapTables("events", stagingName);
+  }
+
+  private void swapTables(String name, String otherName) {
+    execute(
+        Command.newBuilder()
+            .setSwapTables(
+                Command.SwapTables.newBuilder()
+                    .setTableId(getTable(name).id())
+                    .setOtherTableId(getTable(otherName).id())));
+  }
+
+  private void truncateTable(String name, String... partitionNames) {
+    Command.Truncate.Builder truncate =
+        Command.Truncate.newBuilder()
+            .setTableId(getTable(name).id())
+            .addAllPartitionNames(List.of(partitionNames));
+    execute(
+        Command.newBuilder().setTruncate(truncate),
+        getTable(name).selectPartitions(List.of(partitionNames)).size());
+  }
+
+  private void assertExportedTable(String name) {
+    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+        .map(ExportedLabel::getTableId)
+        .containsExactly(getTable(name).id());
+  }
+
+  private String getPresence(TransactionStatus load, String name) {
+    return getHistory(image).getLoadPresence(load, getTable(name)).name();
+  }
+
+  private Table getTable(String name) {
+    return image.catalog().getTable("freight", name);
+  }
+}
