@@ -1,0 +1,314 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
+import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
+import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of the planner, the executor and the caches. */
+class AnswerKnownIssuesTest {
+  private static IssueDatabase database;
+
+  @BeforeAll
+  static void createShipments() {
+    database =
+        IssueDatabase.create(
+            "CREATE TABLE shipments (k INT, hub VARCHAR(8), weight INT, seen DATETIME, delivered BOOLEAN, reading VARCHAR(8)) UNIQUE KEY(k)"
+                + ONE_BUCKET,
+            """
+        INSERT INTO shipments VALUES
+          (1, 'cork', 9, '2024-01-31 10:20:00', TRUE, '10'),
+          (2, 'cork', 10, '2024-03-05 08:00:00', FALSE, '20'),
+          (3, 'sligo', 2, '2023-12-31 23:59:59', TRUE, '30'),
+          (4, 'cork', 2, '2024-02-29 12:00:00', FALSE, '')
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-1: ndv as a window function counts rows",
+      withExceptions = KnownIssueError.class)
+  void countsDistinctValuesInWindow() {
+    assertAnswer("SELECT ndv(hub) OVER () FROM shipments LIMIT 1", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-2: a chain of EXCEPT ALL returns too many rows",
+      withExceptions = KnownIssueError.class)
+  void subtractsEveryOperandOfExceptAll() {
+    assertAnswer(
+        "SELECT hub FROM shipments EXCEPT ALL SELECT 'cork' EXCEPT ALL SELECT 'cork' ORDER BY 1",
+        "cork",
+        "sligo");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-3: ORDER BY f(c) sorts by f(f(c)) if the group key f(c) has the alias c",
+      withExceptions = KnownIssueError.class)
+  void sortsByGroupKeyWhoseAliasIsItsColumn() {
+    assertAnswer("SELECT -k AS k FROM shipments GROUP BY -k ORDER BY -k LIMIT 2", "-4", "-3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-4: each reference to a CTE evaluates it again",
+      withExceptions = KnownIssueError.class)
+  void evaluatesCteOnce() {
+    assertAnswer(
+        "WITH keyed AS (SELECT k, uuid() AS surrogate FROM shipments) SELECT count(*) FROM keyed a JOIN keyed b USING (surrogate)",
+        "4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-5: each grouping set evaluates its input again",
+      withExceptions = KnownIssueError.class)
+  @Tag("long")
+  void computesGrandTotalFromRowsOfItsGroups() {
+    database.executeSql(
+        "CREATE TABLE parcels (k BIGINT) DISTRIBUTED BY HASH(k) BUCKETS 12",
+        "INSERT INTO parcels SELECT number FROM numbers('number' = '400000')");
+
+    // The order in which the nodes reply decides the ties.
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertAnswer(
+          """
+        SELECT sum(if(is_total = 1, -total, total))
+        FROM (SELECT grouping(hub) is_total, sum(k) total
+              FROM (SELECT k, k % 7 AS hub FROM parcels
+                    QUALIFY row_number() OVER (PARTITION BY k DIV 20 ORDER BY k % 3) = 1) latest
+              GROUP BY ROLLUP(hub)) report
+        """,
+          "0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-6: corr counts text that is no number as 0",
+      withExceptions = KnownIssueError.class)
+  void omitsNonNumericTextFromCorrelation() {
+    assertAnswer("SELECT CAST(round(corr(k, reading) * 100) AS INT) FROM shipments", "100");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-7: group_concat ignores ORDER BY with a position",
+      withExceptions = KnownIssueError.class)
+  void sortsGroupConcatByPosition() {
+    assertAnswer("SELECT group_concat(weight ORDER BY 1) FROM shipments", "2,2,9,10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-8: window_funnel misorders rows with equal times",
+      withExceptions = KnownIssueError.class)
+  void ordersTiedFunnelEventsByStep() {
+    assertAnswer(
+        """
+        SELECT window_funnel(3600, 'default', seen, status = 'hub', status = 'road', status = 'hub')
+        FROM (SELECT TIMESTAMP '2024-01-01 08:00:00' seen, 'hub' status
+              UNION ALL SELECT TIMESTAMP '2024-01-01 08:00:00', 'road'
+              UNION ALL SELECT TIMESTAMP '2024-01-01 08:30:00', 'hub') scans
+        """,
+        "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-9: a quoted period of date_floor gives NULL",
+      withExceptions = KnownIssueError.class)
+  void readsQuotedPeriod() {
+    assertAnswer(
+        "SELECT date_floor(seen, INTERVAL '15' MINUTE) FROM shipments WHERE k = 1",
+        "2024-01-31 10:15:00");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-10: month_ceil can be earlier than its input",
+      withExceptions = KnownIssueError.class)
+  void roundsUpFromOriginAtEndOfMonth() {
+    assertAnswer(
+        "SELECT month_ceil(seen, 1, '2023-12-31') FROM shipments WHERE k = 4",
+        "2024-03-31 00:00:00");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-11: a quoted default of lag turns numbers into text",
+      withExceptions = KnownIssueError.class)
+  void convertsDefaultOfLagToColumnType() {
+    assertAnswer(
+        "SELECT max(previous) FROM (SELECT lag(weight, 1, '0') OVER (ORDER BY k) previous FROM shipments) s",
+        "10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-12: a CAST to LARGEINT rounds",
+      withExceptions = KnownIssueError.class)
+  void truncatesInCastToLargeint() {
+    assertAnswer("SELECT CAST(1.9 AS LARGEINT)", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-13: a BOOLEAN equals neither 'true' nor 'false'",
+      withExceptions = KnownIssueError.class)
+  void comparesBooleanWithItsText() {
+    assertAnswer("SELECT count(*) FROM shipments WHERE delivered = 'false'", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-14, CLIENTS-10: a SET_VAR hint inside a comment takes effect",
+      withExceptions = KnownIssueError.class)
+  void ignoresHintInComment() {
+    assertAnswer(
+        "-- SELECT /*+ SET_VAR(sql_select_limit = 1) */ k\nSELECT k FROM shipments ORDER BY k",
+        "1",
+        "2",
+        "3",
+        "4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-15: ANTI JOIN without LEFT runs as an inner join",
+      withExceptions = KnownIssueError.class)
+  void doesNotReadAntiAsAlias() {
+    List<String> rows =
+        database.trySql(
+            "SELECT k FROM shipments ANTI JOIN (SELECT 1 AS k) returned USING (k) ORDER BY k");
+
+    assertCorrectBehavior(
+        () -> assertThat(rows.toString()).containsAnyOf("[2, 3, 4]", "ERROR 1064"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-16: a qualifier binds to a table whose name differs in case",
+      withExceptions = KnownIssueError.class)
+  void bindsQualifierByCase() {
+    IssueDatabase archive = IssueDatabase.create("CREATE TABLE Shipments AS SELECT 1 AS k");
+
+    assertAnswer(
+        "SELECT count(*) FROM shipments WHERE EXISTS (SELECT 1 FROM %s.Shipments WHERE Shipments.k = shipments.k)"
+            .formatted(archive.name()),
+        "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-17: a correlated subquery fails on a row that an IN subquery excludes",
+      withExceptions = KnownIssueError.class)
+  void skipsConversionOfExcludedRow() {
+    database.executeSql(
+        "CREATE TABLE messages (k INT, body VARCHAR(20))" + ONE_BUCKET,
+        "INSERT INTO messages VALUES (1, '2024-01-02'), (9, '24-01-02'), (3, '2024-03-01')");
+
+    assertAnswer(
+        """
+        SELECT k FROM (SELECT * FROM messages WHERE k IN (SELECT k FROM shipments)) dated
+        WHERE (SELECT count(*) FROM shipments WHERE seen < CAST(dated.body AS DATE)) > 2
+        """,
+        "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RC21: a nested scalar subquery gives error 1242 for an excluded row",
+      withExceptions = KnownIssueError.class)
+  void skipsScalarSubqueryOfExcludedRow() {
+    assertAnswer(
+        """
+        SELECT (SELECT count(*) FROM shipments a
+                WHERE a.k < (SELECT weight FROM shipments b WHERE b.hub = h.hub))
+        FROM (SELECT hub FROM shipments ORDER BY hub DESC LIMIT 1) h
+        """,
+        "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RB4: makedate takes a two-digit year literally, unlike MySQL",
+      withExceptions = KnownIssueError.class)
+  void expandsTwoDigitYearOfMakedate() {
+    assertAnswer("SELECT year(makedate(24, 1))", "2024");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RB5: a decimal quotient is rounded when it leaves a derived table",
+      withExceptions = KnownIssueError.class)
+  void keepsPrecisionOfQuotientFromDerivedTable() {
+    assertAnswer(
+        "SELECT round(share * 90000.00, 2) FROM (SELECT 1.0 / 250000.0 AS share) s", "0.36");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CACHE-4: a top-groups query exceeds its memory limit once it is cached",
+      withExceptions = KnownIssueError.class)
+  void answersCachedTopGroupsWithinMemoryOfScan() {
+    database.executeSql(
+        "CREATE TABLE scans (day INT, k VARCHAR(80), weight INT NOT NULL) DUPLICATE KEY(day) PARTITION BY RANGE(day) (FROM (0) TO (24) INTERVAL 1) DISTRIBUTED BY HASH(k) BUCKETS 3",
+        "INSERT INTO scans SELECT number % 24, lpad(number, 64, '0'), number FROM numbers('number' = '120000')");
+    String query = "SELECT sum(weight) FROM scans GROUP BY day, k ORDER BY 1 DESC, k LIMIT 1";
+    String memoryLimit = "SET exec_mem_limit = 8388608";
+    assertThat(database.executeSql(memoryLimit, "SET enable_result_cache = false", query))
+        .containsExactly("119999");
+    database.waitUntilCached(query, 24);
+
+    assertCorrectBehavior(
+        () -> assertThat(database.trySql(memoryLimit, query)).containsExactly("119999"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CACHE-6: a cached plan has the column names of another query",
+      withExceptions = KnownIssueError.class)
+  void namesColumnByItsOwnLiteral() {
+    String source = " FROM %s.shipments".formatted(database.name());
+    // Another test's DDL can invalidate the plan between the two queries.
+    List<String> columnNames = new ArrayList<>();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      database.client().executeSql("SELECT weight * 0.5" + source);
+      columnNames.addAll(
+          database.client().executeSql("SELECT weight * .5" + source).getFirst().keySet());
+    }
+
+    assertCorrectBehavior(() -> assertThat(columnNames).containsOnly("weight * .5"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CACHE-7, RB10: cached top rows miss an update from -0 to 0",
+      withExceptions = KnownIssueError.class)
+  void updatesSignOfZeroInCachedTopRows() {
+    database.executeSql("CREATE TABLE velocities (k INT, east DOUBLE) UNIQUE KEY(k)" + ONE_BUCKET);
+    database.loadRows("velocities", joinRange(100, "\n", index -> index + ",-0.0"));
+    String query =
+        "SELECT atan2(east, -20) > 0 FROM (SELECT * FROM velocities ORDER BY k LIMIT 1) first_rows";
+    database.waitUntilCached(query, 1);
+    database.loadRows("velocities", "0,0.0");
+
+    assertAnswer(query, "1");
+  }
+
+  private static void assertAnswer(String query, String... expectedRows) {
+    List<String> rows = database.trySql(query);
+    assertThat(rows.toString()).doesNotContain("ERROR 1064");
+    assertCorrectBehavior(() -> assertThat(rows).isEqualTo(List.of(expectedRows)));
+  }
+}

@@ -1,0 +1,429 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
+import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
+import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.ProgramResult;
+import io.yardmaster.testing.TestCluster;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in reading input, in replies and dumps, and in access control. */
+class ClientKnownIssuesTest {
+  private final IssueDatabase database =
+      IssueDatabase.create("CREATE TABLE t (k INT, v VARCHAR(20)) UNIQUE KEY(k)" + ONE_BUCKET);
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-1: Oracle's mysqldump --all-databases dumps no table",
+      withExceptions = KnownIssueError.class)
+  @Tag("long")
+  @EnabledIfEnvironmentVariable(named = "MYSQL_CLIENT", matches = ".+")
+  void dumpsAllDatabases() {
+    try (TestCluster cluster =
+        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
+      IssueDatabase source =
+          IssueDatabase.create(cluster.getClient(0), "CREATE TABLE t AS SELECT 4711 AS k");
+      String dump =
+          runClient(source, System.getenv("MYSQL_CLIENT") + "dump", "", "--all-databases")
+              .requireSuccess();
+
+      assertCorrectBehavior(() -> assertThat(dump).contains("(4711)"));
+    }
+  }
+
+  /** Connector/J 5.1.49 and 8.0.26 discard the packet after the column definitions. */
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-4: with useCursorFetch, old drivers lose the first row",
+      withExceptions = KnownIssueError.class)
+  void sendsNoRowDirectlyAfterColumnsOfCursor() throws IOException {
+    HostAndPort address = HostAndPort.fromString(database.client().mysqlAddress());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      readPacket(socket);
+      // PROTOCOL_41, SECURE_CONNECTION and DEPRECATE_EOF.
+      sendPacket(socket, "\0\202\0\1" + "\0".repeat(28) + "root\0\0");
+      assertThat(readPacket(socket)).startsWith("00");
+      sendPacket(socket, "\026SELECT 7");
+      assertThat(readPacket(socket)).startsWith("0001000000");
+      readPacket(socket);
+      // COM_STMT_EXECUTE of statement 1 with CURSOR_TYPE_READ_ONLY.
+      sendPacket(socket, "\027\1\0\0\0\1\1\0\0\0");
+      assertThat(readPacket(socket)).as("column count").isEqualTo("01");
+      readPacket(socket);
+      String packet = readPacket(socket);
+
+      assertCorrectBehavior(() -> assertThat(packet).startsWith("fe"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-6: a decimal above 38 digits is stored with the precision of a DOUBLE",
+      withExceptions = KnownIssueError.class)
+  void storesLongDecimalExactly() {
+    String amount = "123456.123456789012345678";
+    database.executeSql(
+        "CREATE TABLE charges (k INT, amount DECIMAL(38, 18)) UNIQUE KEY(k)" + ONE_BUCKET,
+        "INSERT INTO charges VALUES (1, 0)",
+        "UPDATE charges SET amount = %s%s WHERE k = 1".formatted(amount, "0".repeat(18)));
+
+    assertCorrectBehavior(
+        () ->
+            assertThat(database.executeSql("SELECT amount FROM charges")).containsExactly(amount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-8: an overflow error shows the stored SUM without SELECT_PRIV",
+      withExceptions = KnownIssueError.class)
+  void hidesStoredSumFromLoader() {
+    database.executeSql(
+        "CREATE TABLE revenue (k INT, total BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET,
+        "INSERT INTO revenue VALUES (1, 123456789)",
+        "CREATE USER $db",
+        "GRANT LOAD_PRIV ON $db.revenue TO $db");
+    JsonNode reply = database.withOwnUser("").sendLoad("revenue", "1," + Long.MAX_VALUE);
+
+    assertCorrectBehavior(() -> assertThat(reply.toString()).doesNotContain("9223372036978232596"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-12: a restored view reads a table of another database",
+      withExceptions = KnownIssueError.class)
+  void restoresDefaultDatabaseOfView() {
+    IssueDatabase live =
+        IssueDatabase.create(
+            "CREATE TABLE t AS SELECT 1 AS k",
+            "CREATE VIEW %s.report AS SELECT k FROM t".formatted(database.name()));
+    String definition =
+        live.client()
+            .executeSql("SHOW CREATE VIEW %s.report".formatted(database.name()))
+            .getFirst()
+            .get("Create View");
+    database.executeSql("DROP VIEW report", definition);
+
+    assertCorrectBehavior(
+        () -> assertThat(database.executeSql("SELECT k FROM report")).containsExactly("1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-13: the dump of a table with a hidden sequence column does not restore",
+      withExceptions = KnownIssueError.class)
+  void restoresDumpWithHiddenSequence() {
+    database.executeSql(
+        "CREATE TABLE sequenced (k INT, v INT) UNIQUE KEY(k) PROPERTIES ('function_column.sequence_type' = 'int')",
+        "INSERT INTO sequenced (k, v, __DORIS_SEQUENCE_COL__) VALUES (1, 1, 9)");
+    String dump =
+        runClient(database, "mariadb-dump", "", "--skip-ssl", "--no-tablespaces", database.name())
+            .requireSuccess();
+    IssueDatabase copy = IssueDatabase.create();
+    ProgramResult restore = runClient(copy, "mariadb", dump, "--skip-ssl", copy.name());
+    assertThat(copy.executeSql("SHOW TABLES")).contains("sequenced");
+
+    assertCorrectBehavior(() -> assertThat(restore.exitCode()).as(restore.output()).isZero());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-14: a statement that ends in a syntax error purges a partition unaudited",
+      withExceptions = KnownIssueError.class)
+  void auditsPartlyAppliedAlteration() {
+    database.executeSql(
+        "CREATE TABLE ledger (k INT) PARTITION BY RANGE(k) (PARTITION $db VALUES LESS THAN (10))"
+            + ONE_BUCKET,
+        "INSERT INTO ledger VALUES (1)");
+    database.trySql(
+        "ALTER TABLE ledger DROP PARTITION $db FORCE, ADD PARTITION p2 VALUES LESS THAN (20) DISTRIBUTED BY HASH(k) BUCKETS 99999999999");
+    boolean isPurged = database.executeSql("SELECT * FROM ledger").isEmpty();
+    database.executeSql("DROP TABLE $db.ledger");
+    Path logFile = TestCluster.getShared().getCluster().getCoordinators().getFirst().logFile();
+    Polling.requireWithin(
+        TIMEOUT,
+        "the audit entry of the next statement",
+        () -> contentOf(logFile.toFile(), ISO_8859_1).contains("DROP TABLE " + database.name()));
+    boolean isAudited =
+        contentOf(logFile.toFile(), ISO_8859_1).contains("DROP PARTITION " + database.name());
+
+    assertCorrectBehavior(
+        () -> assertThat(isPurged && !isAudited).as("purged without an audit entry").isFalse());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-15: after SET TRANSACTION READ ONLY, ROLLBACK hides a stored write",
+      withExceptions = KnownIssueError.class)
+  void refusesRollbackOfStoredWrite() {
+    boolean isRolledBack =
+        database.isAccepted(
+            "SET autocommit = 0",
+            "INSERT INTO t VALUES (1, 'a')",
+            "SET TRANSACTION READ ONLY",
+            "ROLLBACK");
+
+    assertCorrectBehavior(
+        () -> assertThat(database.executeSql("SELECT k FROM t")).hasSize(isRolledBack ? 0 : 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-16: a denial of get_load_state names a hidden table",
+      withExceptions = KnownIssueError.class)
+  void hidesTableOfForeignLabel() {
+    database.executeSql(
+        "CREATE TABLE revenue LIKE t",
+        "INSERT INTO revenue WITH LABEL batch VALUES (1, 'a')",
+        "CREATE USER $db",
+        "GRANT SELECT_PRIV ON $db.t TO $db");
+    String reply =
+        database
+            .withOwnUser("")
+            .client()
+            .fetchText("/api/%s/get_load_state?label=batch".formatted(database.name()), TIMEOUT);
+
+    assertCorrectBehavior(() -> assertThat(reply).doesNotContain("revenue"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LEADS-9: error 1213 reports a rollback, but earlier writes stay stored",
+      withExceptions = KnownIssueError.class)
+  void reportsNoRollbackAfterStoredWrite() {
+    database.executeSql(
+        "CREATE TABLE orders (k INT, customer INT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET,
+        "INSERT INTO orders VALUES (1, 7, 0)");
+    long transactionId =
+        database.loadRows(
+            "orders", "1,1", "two_phase_commit:true", "partial_columns:true", "columns:k,status");
+    String outcome =
+        database
+            .trySql(
+                "SET autocommit = 0",
+                "INSERT INTO t VALUES (1, 'a')",
+                "DELETE FROM orders WHERE k = 1")
+            .toString();
+    database.commitLoad(transactionId);
+
+    assertCorrectBehavior(
+        () ->
+            assertThat(database.executeSql("SELECT k FROM t"))
+                .as(outcome)
+                .hasSize(outcome.contains("ERROR 1213") ? 0 : 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "REVIEW-7: a JSON column accepts a document that is too deep for JSON functions",
+      withExceptions = KnownIssueError.class)
+  void storesOnlyReadableJson() {
+    database.executeSql("CREATE TABLE documents (k INT, v JSON) DUPLICATE KEY(k)" + ONE_BUCKET);
+    database.sendLoad("documents", "1," + "[".repeat(102) + "]".repeat(102));
+
+    assertOnlyRows("SELECT json_valid(v) FROM documents", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RB3: in strict mode, an invalid number inside IF is stored as NULL",
+      withExceptions = KnownIssueError.class)
+  void rejectsInvalidNumberInConditionalExpression() {
+    database.sendLoad("t", "1,kg,12x", "columns:k,unit,amount,v=if(unit='kg',amount*1000,0)");
+
+    assertCorrectBehavior(() -> assertThat(database.executeSql("SELECT * FROM t")).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RE8: LOCK TABLES succeeds and locks nothing",
+      withExceptions = KnownIssueError.class)
+  void blocksWritesToLockedTable() throws SQLException {
+    try (Connection connection = database.client().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("LOCK TABLES %s.t READ".formatted(database.name()));
+      database.sendLoad("t", "1,a", "timeout:30");
+
+      assertCorrectBehavior(() -> assertThat(database.executeSql("SELECT * FROM t")).isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-17: after a session reset, an old handle executes another statement",
+      withExceptions = KnownIssueError.class)
+  void refusesStatementHandleFromBeforeReset() throws SQLException {
+    database.loadRows("t", "1,a");
+    try (Connection connection = database.client().openConnection("&useServerPrepStmts=true");
+        PreparedStatement query = connection.prepareStatement("SELECT 1")) {
+      connection.unwrap(JdbcConnection.class).resetServerState();
+      try (var _ =
+          connection.prepareStatement("DELETE FROM %s.t WHERE k = 1".formatted(database.name()))) {
+        var _ = catchThrowable(query::execute);
+      }
+    }
+
+    assertCorrectBehavior(() -> assertThat(database.executeSql("SELECT k FROM t")).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-22: csv_with_names with columns and skip_lines loses the first row",
+      withExceptions = KnownIssueError.class)
+  void doesNotTakeDataRowForHeader() {
+    database.sendLoad(
+        "t", "k,v\n1,a\n2,b\n", "format:csv_with_names", "columns:k,v", "skip_lines:1");
+
+    assertOnlyRows("SELECT count(*) FROM t", "0", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-23: merge_type MERGE stores a row with the delete marker as an upsert",
+      withExceptions = KnownIssueError.class)
+  void appliesOrRejectsDeleteMarkerBesideDeleteCondition() {
+    database.loadRows("t", "1,booked");
+    database.sendLoad(
+        "t",
+        "{\"k\": 1, \"__DORIS_DELETE_SIGN__\": 1}",
+        "format:json",
+        "merge_type:MERGE",
+        "delete:k=9");
+
+    assertOnlyRows("SELECT * FROM t", "1|booked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-24: a load whose columns header lacks the key collapses into one row",
+      withExceptions = KnownIssueError.class)
+  void refusesLoadWithoutUniqueKey() {
+    database.sendLoad("t", "1,a\n2,b\n", "columns:\"k\",v");
+
+    assertOnlyRows("SELECT * FROM t", "1|a", "2|b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-25: the byte order mark of a concatenated file becomes part of a key",
+      withExceptions = KnownIssueError.class)
+  void storesNoLaterByteOrderMark() {
+    database.sendLoad("t", "\uFEFFa,1\n\uFEFFa,2\n", "columns:v,k");
+
+    assertOnlyRows("SELECT hex(v) FROM t", "61");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-26: a stored decimal quotient has fewer digits than its column",
+      withExceptions = KnownIssueError.class)
+  void storesQuotientWithScaleOfColumn() {
+    database.executeSql(
+        "CREATE TABLE rates (k INT, rate DECIMAL(20, 10))" + ONE_BUCKET,
+        "INSERT INTO rates SELECT 1, 0.12 / 250000");
+
+    assertOnlyRows("SELECT CAST(rate AS STRING) FROM rates", "0.0000004800");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-27: a CSV load into a single text column skips empty strings",
+      withExceptions = KnownIssueError.class)
+  void loadsEmptyStringsIntoSingleColumn() {
+    database.executeSql("CREATE TABLE notes (k VARCHAR(9))" + ONE_BUCKET);
+    database.sendLoad("notes", "\n\na");
+
+    assertOnlyRows("SELECT count(*) FROM notes", "0", "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-28: a JSON field that columns also assigns loses its column's rules",
+      withExceptions = KnownIssueError.class)
+  void readsReassignedFieldByItsColumnType() {
+    database.loadRows("t", "{\"k\": 1, \"v\": true}", "format:json", "columns:k,v,v=trim(v)");
+
+    assertOnlyRows("SELECT v FROM t", "true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-29: sql_select_limit overrides the LIMIT of a query in parentheses",
+      withExceptions = KnownIssueError.class)
+  void prefersParenthesizedLimitToSessionLimit() {
+    List<String> rows =
+        database.executeSql(
+            "SET sql_select_limit = 2", "(SELECT * FROM numbers('number' = '9') LIMIT 5)");
+
+    assertCorrectBehavior(() -> assertThat(rows).hasSize(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-2: a JSON load with the key of a renamed column succeeds and stores NULL",
+      withExceptions = KnownIssueError.class)
+  void readsOrRefusesKeyOfRenamedColumn() {
+    database.executeSql("ALTER TABLE t RENAME COLUMN v status");
+    database.sendLoad("t", "{\"k\": 1, \"v\": \"booked\"}", "format:json");
+
+    assertOnlyRows("SELECT * FROM t", "1|booked");
+  }
+
+  private void assertOnlyRows(String query, String... allowedRows) {
+    assertCorrectBehavior(() -> assertThat(database.executeSql(query)).isSubsetOf(allowedRows));
+  }
+
+  private static ProgramResult runClient(
+      IssueDatabase target, String program, String input, String... arguments) {
+    HostAndPort address = HostAndPort.fromString(target.client().mysqlAddress());
+    List<String> command =
+        Lists.newArrayList(program, "-h" + address.getHost(), "-P" + address.getPort(), "-uroot");
+    command.addAll(List.of(arguments));
+    return ProgramResult.runProgram(input, command);
+  }
+
+  /** Each character of {@code payload} stands for one byte. */
+  private static void sendPacket(Socket socket, String payload) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            ByteBufUtil.getBytes(
+                Unpooled.buffer()
+                    .writeIntLE(payload.length())
+                    .writeBytes(payload.getBytes(ISO_8859_1))));
+  }
+
+  /** Returns the payload in hexadecimal. */
+  @CanIgnoreReturnValue
+  private static String readPacket(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return HexFormat.of()
+        .formatHex(input.readNBytes(Integer.reverseBytes(input.readInt()) & 0xFFFFFF));
+  }
+}
