@@ -1,0 +1,107 @@
+package io.yardmaster.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.MemberRole;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members that hold entries which the voters' old disks lack. */
+class ForcedRecoveryTest extends JournalFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"10", "1000"})
+  void observerWithDiscardedEntriesStopsAndIsRefilled(String snapshotEntryCount)
+      throws IOException {
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, snapshotEntryCount);
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    appendLines(20);
+    assertNothingLost();
+
+    forceOldDisks(List.of(voter));
+
+    assertThat(tryReadLines(observer)).isEmpty();
+    assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
+    observer.kill();
+    observer.start();
+    assertNothingLost();
+    assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
+  }
+
+  @Test
+  void returningVoterWithLaterTermsDoesNotUndoNewEntries() throws IOException {
+    startCluster(3);
+    assertNothingLost();
+    TestMember absentVoter = members.getLast();
+    for (TestMember member : listOthers(absentVoter)) {
+      member.backUpDisk();
+    }
+    for (int i = 0; i < 5; i++) {
+      runOnLeader(journal -> journal.transferLeadership(Optional.empty()));
+    }
+    appendLines(20);
+    assertNothingLost();
+    absentVoter.kill();
+
+    forceOldDisks(listOthers(absentVoter));
+    assertNothingLost();
+    members.getFirst().kill();
+    absentVoter.start();
+
+    appendLines(1);
+    assertNothingLost();
+  }
+
+  @Test
+  void formerOnlyVoterWaitsForItsObserversAfterReboot() throws IOException {
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    runOnLeader(journal -> journal.addMember(observer.address, MemberRole.VOTER));
+    appendLines(10);
+
+    voter.restoreDisk();
+    voter.rebootMachine();
+    isolateMember(voter);
+    voter.start();
+
+    waitForDetail(voter, "[" + observer.address + "]");
+    healNetwork();
+    assertNothingLost();
+  }
+
+  @Test
+  void onlyVoterWaitsForOperatorIfObserverHasAppliedMore() throws IOException {
+    TestMember voter = startCluster(1);
+    startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    appendLines(10);
+    assertNothingLost();
+
+    voter.restoreDisk();
+    voter.rebootMachine();
+    voter.start();
+
+    waitForDetail(voter, "A majority of the voters");
+  }
+
+  /** Loses all acknowledged lines, and appends a new one. */
+  private void forceOldDisks(List<TestMember> voters) throws IOException {
+    for (TestMember voter : voters) {
+      voter.restoreDisk();
+      JournalAdministration.forceRecovery(voter.dataDirectory);
+    }
+    voters.forEach(TestMember::start);
+    acknowledgedLines.clear();
+    appendLines(1);
+  }
+}
