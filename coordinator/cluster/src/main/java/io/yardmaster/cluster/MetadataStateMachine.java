@@ -3,6 +3,7 @@ package io.yardmaster.cluster;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -117,6 +119,16 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   @Override
   public boolean isCheckedOnRead(Path file) {
     return RocksDbStore.isTableFile(file);
+  }
+
+  @Override
+  public Optional<String> findDamage(Path file) throws IOException {
+    return RocksDbStore.findDamage(file);
+  }
+
+  @Override
+  public boolean supportsJournalIdentity() {
+    return image.supports(Feature.JOURNAL_IDENTITY);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.yardmaster.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * The state that the journal's entries build. It starts empty at each process start; the journal
@@ -47,6 +48,20 @@ public interface JournalStateMachine<R> {
    */
   default boolean isCheckedOnRead(Path file) {
     return false;
+  }
+
+  /**
+   * Reads a snapshot's {@code file}, and describes its damage if it fails the checksums that it was
+   * written with. A linked file can be much older than the journal's own checksum of it. Called on
+   * any thread.
+   */
+  default Optional<String> findDamage(Path file) throws IOException {
+    return Optional.empty();
+  }
+
+  /** Returns whether every member knows the entry that names the journal. Called on any thread. */
+  default boolean supportsJournalIdentity() {
+    return true;
   }
 
   /** Returns the format version that a new member must be able to read. Called on any thread. */

@@ -17,6 +17,7 @@ import io.yardmaster.consensus.proto.JoinRequest;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.JournalIdentities;
 import io.yardmaster.consensus.storage.MemberRecords;
 import io.yardmaster.consensus.storage.PeerSets;
 import io.yardmaster.rpc.RpcMethod;
@@ -193,6 +194,7 @@ final class MembershipManager implements AutoCloseable {
 
   private void assignRole(String address, MemberRole role) {
     PeerId peer = fetchPeerId(address);
+    checkSameJournal(address);
     if (getPeerSets().getPeers(role).contains(peer)) {
       return;
     }
@@ -204,6 +206,16 @@ final class MembershipManager implements AutoCloseable {
     switch (role) {
       case VOTER -> addVoter(peer);
       case OBSERVER -> changeConfiguration(done -> node.addLearners(List.of(peer), done));
+    }
+  }
+
+  private void checkSameJournal(String address) {
+    if (JournalIdentities.areInConflict(
+        client.fetchState(address).join(), state.describeMember(0))) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "Cannot add %s: it holds another journal; start it with an empty data_directory"
+              .formatted(address));
     }
   }
 

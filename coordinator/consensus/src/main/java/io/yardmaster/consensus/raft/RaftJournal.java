@@ -88,8 +88,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     watermarkFile =
         new WatermarkFile(
             settings.get(ConsensusSettings.WATERMARK_DIRECTORY), context.ownAddress());
-    snapshotVerifier =
-        new SnapshotVerifier(context.directory(), context.stateMachine()::isCheckedOnRead);
+    snapshotVerifier = new SnapshotVerifier(context.directory(), context.stateMachine());
     leadership = new LeadershipTracker(context.ownAddress());
     metrics = context.metrics();
     readBarrier =
@@ -254,43 +253,48 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
 
   private void superviseMember() {
     try {
-      DiskInspection disk =
-          DiskInspection.inspectDisk(context.directory(), watermarkFile, snapshotVerifier);
-      VoterRecovery voterRecovery =
-          new VoterRecovery(
-              context.settings(),
-              context.directory(),
-              disk,
-              new MemberStateClient(context.client()));
-      state = disk.state();
-      recovery = voterRecovery;
+      VoterRecovery voterRecovery = inspectDisk();
       context
           .server()
-          .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(disk.state()));
-      voterRecovery.prepareStart();
+          .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(requireNonNull(state)));
+      while (!voterRecovery.tryPrepareStart()) {
+        voterRecovery = inspectDisk();
+      }
+      DurableState durableState = requireNonNull(state);
       context.directory().createStorageDirectories();
       RunningJournal journal;
       synchronized (startLock) {
         if (closed) {
           return;
         }
-        journal = new RunningJournal(context, disk.state(), leadership, this::reportFatalError);
+        journal = new RunningJournal(context, durableState, leadership, this::reportFatalError);
       }
       running = journal;
       leadership.enableAppends();
       Thread.ofPlatform().name("journal-verifier").daemon().start(this::verifyDeferredFiles);
       while (!closed && fatalError.get() == null) {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
-        if (!disk.state().isRecovering()) {
+        if (!durableState.isRecovering()) {
           voterRecovery.clearRecoveryState();
         } else if (getLeader().isEmpty()) {
-          voterRecovery.refreshLogFloor();
+          voterRecovery.refreshLogFloor(term -> journal.getMember().abandonTerm(term - 1));
         }
         journal.sleepUntilMaintenance(MAINTENANCE_INTERVAL);
       }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       reportFatalError(e);
     }
+  }
+
+  private VoterRecovery inspectDisk() throws IOException {
+    DiskInspection disk =
+        DiskInspection.inspectDisk(context.directory(), watermarkFile, snapshotVerifier);
+    VoterRecovery voterRecovery =
+        new VoterRecovery(
+            context.settings(), context.directory(), disk, new MemberStateClient(context.client()));
+    state = disk.state();
+    recovery = voterRecovery;
+    return voterRecovery;
   }
 
   private void verifyDeferredFiles() {

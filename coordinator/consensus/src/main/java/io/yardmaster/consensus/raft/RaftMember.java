@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.BytesUtil;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.storage.JournalIdentities;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -65,6 +66,15 @@ record RaftMember(NodeImpl node) {
   /** Appends an entry that the state machine does not see, if this member leads. */
   void appendEmptyEntry() {
     node.apply(new Task(ByteBuffer.allocate(0), _ -> {}));
+  }
+
+  /** Appends an entry that names the journal, if this member leads. Only the first one counts. */
+  void appendIdentityEntry() {
+    try {
+      node.apply(new Task(JournalIdentities.createEntry(), _ -> {}));
+    } catch (IllegalStateException e) {
+      // The node is shutting down, and the next leader appends one.
+    }
   }
 
   /** Starts one ReadIndex round, which completes once its index is applied here. */

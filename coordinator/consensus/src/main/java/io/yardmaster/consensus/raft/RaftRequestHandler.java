@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -40,6 +41,8 @@ final class RaftRequestHandler implements AutoCloseable {
   private final DurableState state;
   private final ElectionTimer electionTimer;
   private final PreVoteArbiter preVoteArbiter;
+  private final IdentityCheck identityCheck;
+  private final DivergenceCheck divergenceCheck;
   private final ExecutorService voteExecutor =
       SerialExecutors.createBounded(
           Thread.ofPlatform().name("journal-votes").daemon(), MAX_QUEUED_VOTES, "votes");
@@ -54,11 +57,14 @@ final class RaftRequestHandler implements AutoCloseable {
       NodeImpl node,
       DurableState state,
       ElectionTimer electionTimer,
-      PreVoteArbiter preVoteArbiter) {
+      PreVoteArbiter preVoteArbiter,
+      DivergenceCheck divergenceCheck) {
     this.node = node;
     this.state = state;
     this.electionTimer = electionTimer;
     this.preVoteArbiter = preVoteArbiter;
+    this.divergenceCheck = divergenceCheck;
+    identityCheck = new IdentityCheck(state);
   }
 
   void registerMethods(PeerServer server) {
@@ -87,11 +93,12 @@ final class RaftRequestHandler implements AutoCloseable {
           executor.execute(
               () -> {
                 try {
+                  identityCheck.checkRequest(request);
                   Message response = nodeMethod.handleRequest(request, closure);
                   if (response != null) {
                     closure.sendResponse(response);
                   }
-                } catch (RuntimeException e) {
+                } catch (InvalidProtocolBufferException | RuntimeException e) {
                   closure.reply.completeExceptionally(e);
                 }
               });
@@ -103,6 +110,7 @@ final class RaftRequestHandler implements AutoCloseable {
       AppendEntriesRequest request, RpcRequestClosure closure) {
     checkAddressee(request.getPeerId());
     electionTimer.recordLeaderMessage();
+    divergenceCheck.checkEntries(request);
     return node.handleAppendEntriesRequest(request, closure);
   }
 
@@ -163,6 +171,7 @@ final class RaftRequestHandler implements AutoCloseable {
   private @Nullable Message handleInstallSnapshot(
       InstallSnapshotRequest request, RpcRequestClosure closure) {
     checkAddressee(request.getPeerId());
+    divergenceCheck.checkSnapshot(request);
     return node.handleInstallSnapshot(request, closure);
   }
 
@@ -189,6 +198,7 @@ final class RaftRequestHandler implements AutoCloseable {
           RaftReply.newBuilder()
               .setResponse(response.toByteString())
               .setError(response instanceof ErrorResponse)
+              .setJournal(state.describeJournal())
               .setStableTerm(requestTerm == state.getMember().getTerm() ? requestTerm : 0)
               .build());
     }

@@ -18,6 +18,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.storage.DurableState;
@@ -44,6 +45,7 @@ final class RaftRequestSender {
   private final DurableState state;
   private final SnapshotManager snapshots;
   private final PreVoteArbiter preVoteArbiter;
+  private final IdentityCheck identityCheck;
   private final Set<String> unresponsiveAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
@@ -58,12 +60,20 @@ final class RaftRequestSender {
     this.state = state;
     this.snapshots = snapshots;
     this.preVoteArbiter = preVoteArbiter;
+    identityCheck = new IdentityCheck(state);
   }
 
   void sendRequest(String address, Message message, Duration timeout, InvokeCallback callback) {
     Invocation invocation =
         new Invocation(address, Comparators.max(timeout, MIN_TIMEOUT), callback);
     switch (message) {
+      // A leader that steps down stops its heartbeats only after it has stored the next term. With
+      // a
+      // hung disk they would prevent every election.
+      case AppendEntriesRequest request when state.hasLeftTerm(request.getTerm()) ->
+          invocation.fail(
+              new YardmasterException(
+                  ErrorCode.NOT_MASTER, "This member has left term=" + request.getTerm()));
       case AppendEntriesRequest request ->
           invocation.send(
               isHeartbeat(request) ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
@@ -126,6 +136,16 @@ final class RaftRequestSender {
                 invocation.fail(failure);
               }
             });
+  }
+
+  /** Refuses an index that this log may have reached with entries that the leader does not have. */
+  private void checkReadIndex(long readIndex) {
+    LogPosition lastPosition = state.getLastPosition();
+    if (readIndex <= lastPosition.getIndex()
+        && lastPosition.getTerm() < state.getMember().getTerm()) {
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE, "This coordinator has no entry of the master's term yet");
+    }
   }
 
   /**
@@ -194,7 +214,7 @@ final class RaftRequestSender {
     <Q extends Message> CompletableFuture<?> send(RaftMethod<Q> method, Q request) {
       CompletableFuture<?> delivery =
           client
-              .call(address, method.rpcMethod(), request, timeout)
+              .call(address, method.rpcMethod(), identityCheck.addDescriptor(request), timeout)
               .handle(
                   (reply, failure) -> {
                     logReachability(address, failure);
@@ -215,12 +235,13 @@ final class RaftRequestSender {
     private CompletableFuture<Void> handleReply(
         RaftMethod<?> method, Message request, RaftReply reply) {
       try {
+        identityCheck.checkReply(reply);
         Message response = method.decodeResponse(reply);
         Executor executor =
             sent && isHandledInMemory(request, response) ? Runnable::run : callback.executor();
         return CompletableFuture.runAsync(
             () -> deliverResponse(request, response, reply.getStableTerm()), executor);
-      } catch (InvalidProtocolBufferException e) {
+      } catch (InvalidProtocolBufferException | YardmasterException e) {
         return fail(e);
       }
     }
@@ -230,6 +251,7 @@ final class RaftRequestSender {
         if (request instanceof ReadIndexRequest read
             && response instanceof ReadIndexResponse result
             && result.getSuccess()) {
+          checkReadIndex(result.getIndex());
           commitReadIndex(read, result.getIndex(), stableTerm);
         } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
           snapshots.getFollowerPositions().recordPosition(address, append.getPrevLogIndex());

@@ -100,7 +100,7 @@ final class RunningJournal implements AutoCloseable {
     NodeOptions options = createNodeOptions();
     options.setFsm(
         new StateMachineDriver<>(
-            context.stateMachine(), member, snapshots, leadership, fatalErrorHandler));
+            context.stateMachine(), member, state, snapshots, leadership, fatalErrorHandler));
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     if (!node.init(options)) {
       node.shutdown();
@@ -110,7 +110,13 @@ final class RunningJournal implements AutoCloseable {
               .formatted(context.directory().root()));
     }
     electionTimer.start();
-    requestHandler = new RaftRequestHandler(node, state, electionTimer, preVoteArbiter);
+    requestHandler =
+        new RaftRequestHandler(
+            node,
+            state,
+            electionTimer,
+            preVoteArbiter,
+            new DivergenceCheck(node, state, context.directory(), fatalErrorHandler));
     requestHandler.registerMethods(context.server());
     context.server().register(MembershipManager.JOIN, membership::handleJoin);
   }

@@ -11,6 +11,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.storage.DamagedFileException;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
@@ -130,10 +131,18 @@ final class SnapshotManager {
       SnapshotDirectory files = new SnapshotDirectory(Path.of(writer.getPath()));
       snapshot.writeTo(files.createStateDirectory());
       files
-          .sealFiles(writer.getCurrentMeta(), getDirectory(state.getSnapshotIndex()))
+          .sealFiles(
+              writer.getCurrentMeta(),
+              state.getCommittedIdentity(),
+              getDirectory(state.getSnapshotIndex()),
+              stateMachine)
           .forEach(writer::addFile);
       savedMeta = writer.getCurrentMeta();
       return Status.OK();
+    } catch (DamagedFileException e) {
+      // The live state is damaged. A restart rebuilds it from the previous snapshot and the log.
+      fatalErrorHandler.accept(e);
+      return convertSaveFailure(e);
     } catch (IOException | RuntimeException e) {
       return convertSaveFailure(e);
     }
@@ -166,7 +175,13 @@ final class SnapshotManager {
     try (reader) {
       // Its copier fsyncs no subdirectory, and ignores a failed fsync of a file.
       files.syncFiles();
-      state.addSnapshot(files.verifyFiles());
+      SnapshotMeta meta = files.verifyFiles();
+      files.verifyContents(stateMachine);
+      Optional<JournalIdentity> identity = files.readIdentity();
+      if (identity.isPresent()) {
+        state.commitIdentity(identity.get());
+      }
+      state.addSnapshot(meta);
       stateMachine.loadSnapshot(files.createStateDirectory());
       appliedBytes.set(0);
       logger.info("Installed the leader's snapshot at index={}", state.getSnapshotIndex());
@@ -185,6 +200,7 @@ final class SnapshotManager {
   private void verifyOrReplaceSnapshot(long index) throws IOException {
     try {
       getDirectory(index).verifyFiles();
+      getDirectory(index).verifyContents(stateMachine);
       damagedSnapshotIndex = NO_INDEX;
     } catch (DamagedFileException e) {
       // An older snapshot lacks files because it is being deleted.

@@ -12,8 +12,12 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.proto.JournalIdentity;
+import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.JournalIdentities;
 import io.yardmaster.consensus.storage.PeerSets;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +27,11 @@ import java.util.function.Consumer;
 final class StateMachineDriver<R> extends StateMachineAdapter {
   private final JournalStateMachine<R> stateMachine;
   private final RaftMember member;
+  private final DurableState state;
   private final SnapshotManager snapshots;
   private final LeadershipTracker leadership;
   private final Consumer<Throwable> fatalErrorHandler;
+  private boolean identityProposed;
 
   /**
    * Connects an entry that this member appended to its caller. The library runs it only on failure.
@@ -43,11 +49,13 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   StateMachineDriver(
       JournalStateMachine<R> stateMachine,
       RaftMember member,
+      DurableState state,
       SnapshotManager snapshots,
       LeadershipTracker leadership,
       Consumer<Throwable> fatalErrorHandler) {
     this.stateMachine = stateMachine;
     this.member = member;
+    this.state = state;
     this.snapshots = snapshots;
     this.leadership = leadership;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -70,13 +78,34 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     if (data == null || !data.hasRemaining()) {
       return; // See RaftMember.appendEmptyEntry.
     }
+    Optional<JournalIdentity> identity =
+        JournalIdentities.parseEntry(entry.getTerm(), entry.getIndex(), data);
+    if (identity.isPresent()) {
+      try {
+        state.commitIdentity(identity.get());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return;
+    }
     snapshots.addAppliedBytes(data.remaining());
     // Replicators read the same buffer concurrently, so its position must not move.
     R outcome = stateMachine.apply(entry.getIndex(), entry.getTerm(), data.slice());
+    proposeIdentityIfMissing();
     @SuppressWarnings("unchecked") // RaftJournal<R> creates the closures of all non-empty entries.
     AppendClosure<R> closure = (AppendClosure<R>) entry.done();
     if (closure != null) {
       closure.result().complete(outcome);
+    }
+  }
+
+  private void proposeIdentityIfMissing() {
+    if (!identityProposed
+        && !state.getMember().hasJournalIdentity()
+        && member.node().isLeader(false)
+        && stateMachine.supportsJournalIdentity()) {
+      identityProposed = true;
+      member.appendIdentityEntry();
     }
   }
 
@@ -98,6 +127,8 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
+    identityProposed = false;
+    proposeIdentityIfMissing();
     if (!leadership.tryStartLeading(term)) {
       member.abandonTerm(term);
     }

@@ -53,7 +53,7 @@ public final class MemberStateClient {
   private VoterPoll runRound(String ownAddress, List<String> configuredPeers)
       throws InterruptedException {
     Map<String, MemberState> states = new TreeMap<>();
-    VoterPoll poll = new VoterPoll(ownAddress, states, configuredPeers);
+    VoterPoll poll = VoterPoll.of(ownAddress, states, configuredPeers);
     Set<String> askedAddresses = new HashSet<>();
     Set<String> newAddresses = Sets.union(Set.of(ownAddress), Set.copyOf(configuredPeers));
     while (askedAddresses.addAll(newAddresses)) {
@@ -65,7 +65,8 @@ public final class MemberStateClient {
           // The poll reports the address as silent if its answer is needed.
         }
       }
-      newAddresses = Sets.difference(poll.getVoterAddresses(), askedAddresses).immutableCopy();
+      poll = VoterPoll.of(ownAddress, states, configuredPeers);
+      newAddresses = Sets.difference(poll.getRequiredAddresses(), askedAddresses).immutableCopy();
     }
     return poll;
   }

@@ -1,9 +1,13 @@
 package io.yardmaster.consensus.recovery;
 
+import static io.yardmaster.consensus.storage.JournalIdentities.areInConflict;
+
 import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.proto.VoterSet;
@@ -26,10 +30,55 @@ import java.util.stream.Stream;
  * was a candidate, so the disks of <em>all</em> other voters cover both.
  *
  * @param statesByAddress the answers, this member's own included
+ * @param foreignStates the answers from another journal, whose senders count as silent
  * @param configuredPeers the {@code peers} setting
  */
 record VoterPoll(
-    String ownAddress, Map<String, MemberState> statesByAddress, List<String> configuredPeers) {
+    String ownAddress,
+    Map<String, MemberState> statesByAddress,
+    Map<String, MemberState> foreignStates,
+    List<String> configuredPeers) {
+
+  /**
+   * Separates the answers that conflict with this member's journal. An empty disk conflicts with
+   * none, so it takes a leader's journal, and without a leader neither of two.
+   */
+  static VoterPoll of(
+      String ownAddress, Map<String, MemberState> answers, List<String> configuredPeers) {
+    MemberState own = answers.getOrDefault(ownAddress, MemberState.getDefaultInstance());
+    List<MemberState> candidates =
+        answers.values().stream().filter(state -> !areInConflict(own, state)).toList();
+    List<MemberState> leaders = candidates.stream().filter(MemberState::getLeader).toList();
+    List<MemberState> references =
+        own.getJournal().getIdentityCommitted()
+            ? List.of()
+            : leaders.isEmpty() ? candidates : leaders;
+    Map<String, MemberState> states = new TreeMap<>();
+    Map<String, MemberState> foreignStates = new TreeMap<>();
+    answers.forEach(
+        (address, state) -> {
+          boolean foreign =
+              areInConflict(own, state)
+                  || references.stream().anyMatch(other -> areInConflict(other, state));
+          (foreign ? foreignStates : states).put(address, state);
+        });
+    return new VoterPoll(ownAddress, states, foreignStates, configuredPeers);
+  }
+
+  /** Returns whether another journal has a leader, and a majority of this journal's voters. */
+  boolean isJournalReplaced() {
+    Set<String> voters = getVoterAddresses();
+    List<JournalIdentity> voterIdentities =
+        Maps.filterKeys(foreignStates, voters::contains).values().stream()
+            .map(state -> state.getJournal().getIdentity())
+            .toList();
+    return foreignStates.values().stream()
+        .filter(state -> state.getLeader() && state.getJournal().getIdentityCommitted())
+        .anyMatch(
+            leader ->
+                Collections.frequency(voterIdentities, leader.getJournal().getIdentity())
+                    > voters.size() / 2);
+  }
 
   /** Returns the addresses of the voters, except those whose removal an answer shows committed. */
   Set<String> getVoterAddresses() {
@@ -48,12 +97,16 @@ record VoterPoll(
 
   /** Returns the addresses whose answers are still needed. */
   Set<String> getUnresponsiveAddresses() {
+    return Sets.difference(getRequiredAddresses(), statesByAddress.keySet());
+  }
+
+  Set<String> getRequiredAddresses() {
     Set<String> addresses = getVoterAddresses();
     if (Set.of(ownAddress).containsAll(addresses)) {
       // The disk may be from before the other voters were added.
       addresses.addAll(configuredPeers);
+      streamVoterStates().forEach(state -> addresses.addAll(state.getObserverAddressesList()));
     }
-    addresses.removeAll(statesByAddress.keySet());
     return addresses;
   }
 
@@ -71,15 +124,28 @@ record VoterPoll(
   /** Returns whether so many voters have lost entries that a committed one may be on no disk. */
   boolean hasMajorityLostData() {
     LogPosition floor = getLogFloor();
+    if (getVoterAddresses().equals(Set.of(ownAddress))
+        && statesByAddress.values().stream()
+            .anyMatch(state -> state.getCommittedVoters().getIndex() > floor.getIndex())) {
+      return true; // An observer has applied more than the only voter holds.
+    }
     long lossCount =
         streamVoterStates()
-            .filter(MemberState::getDataLost)
+            .filter(state -> state.getDataLost() || isBootstrappedLate(state.getTerm()))
             .filter(
                 state ->
                     !state.hasLastLogBeforeLoss()
                         || LogPositions.isBehind(floor, state.getLastLogBeforeLoss()))
             .count();
     return lossCount > getVoterAddresses().size() / 2;
+  }
+
+  /**
+   * Returns whether a voter in {@code term} has never taken part although the journal has entries.
+   * It may have been bootstrapped again after the loss of its disk.
+   */
+  boolean isBootstrappedLate(long term) {
+    return term == 0 && getLogFloor().getIndex() > 0;
   }
 
   /** Returns whether the floor covers everything that this member may have forgotten. */
@@ -127,7 +193,7 @@ record VoterPoll(
                     .build());
           }
         });
-    return new VoterPoll(ownAddress, mergedStates, configuredPeers);
+    return new VoterPoll(ownAddress, mergedStates, next.foreignStates, configuredPeers);
   }
 
   private Stream<MemberState> streamVoterStates() {

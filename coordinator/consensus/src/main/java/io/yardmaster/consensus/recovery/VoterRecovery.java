@@ -3,6 +3,7 @@ package io.yardmaster.consensus.recovery;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Epochs;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.MemberRole;
@@ -16,10 +17,13 @@ import io.yardmaster.consensus.storage.MemberRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +36,8 @@ import org.slf4j.LoggerFactory;
  *       spent, and their highest log position as its floor.
  *   <li>If a voter stays silent while the others have a leader, the member takes a new peer id,
  *       which has no past to forget, and asks the leader to replace the old one.
+ *   <li>If another journal has replaced this one on a majority of the voters, the member sets its
+ *       files aside.
  * </ol>
  *
  * <p>Methods block, and run on one thread, except {@link #getWaitReason}.
@@ -53,6 +59,9 @@ public final class VoterRecovery {
   private Set<String> polledVoters = Set.of();
   private volatile String waitReason = "";
 
+  /** The term that separates a forced recovery from the entries that it may lose, or 0. */
+  private long forcedTerm;
+
   public VoterRecovery(
       Settings settings,
       JournalDirectory directory,
@@ -68,15 +77,30 @@ public final class VoterRecovery {
     this.client = client;
   }
 
-  /** Returns once the member record and the log floor are such that Raft may start. */
-  public void prepareStart() throws IOException, InterruptedException {
+  /**
+   * Returns true once the member record and the log floor are such that Raft may start, or false if
+   * the disk must be inspected again.
+   */
+  public boolean tryPrepareStart() throws IOException, InterruptedException {
     if (disk.current()) {
       state.setLogFloor(LogPositions.START);
-      return;
+      return true;
     }
     Stopwatch leaderDuration = Stopwatch.createStarted();
     while (true) {
       VoterPoll poll = pollVoters();
+      if (poll.isJournalReplaced()) {
+        logger.warn(
+            "The coordinators {} have replaced this journal with another. Moved its files to {}",
+            poll.foreignStates().keySet(),
+            directory.quarantinePaths(
+                List.of(
+                    directory.logDirectory(),
+                    directory.snapshotsDirectory(),
+                    directory.overrideFile(),
+                    directory.memberFile())));
+        return false;
+      }
       if (canTrustPoll(poll)) {
         adoptFloor(poll);
         break;
@@ -94,15 +118,25 @@ public final class VoterRecovery {
     if (!disk.damagedPaths().isEmpty()) {
       logger.warn("Moved the damaged files to {}", directory.quarantinePaths(disk.damagedPaths()));
     }
+    return true;
   }
 
   /**
    * Replaces the log floor, even with a lower one. Call it while the member is behind and has no
    * leader: the floor may be an uncommitted entry that has since been truncated everywhere.
+   *
+   * @param termRaiser moves the running member to a term, asynchronously
    */
-  public void refreshLogFloor() throws IOException, InterruptedException {
+  public void refreshLogFloor(LongConsumer termRaiser) throws IOException, InterruptedException {
     VoterPoll poll = pollVoters();
-    if (canTrustPoll(poll)) {
+    if (!canTrustPoll(poll)) {
+      return;
+    }
+    if (!poll.isConclusive()
+        && state.isBehindFloor(poll.getLogFloor())
+        && state.getMember().getTerm() < chooseForcedTerm(poll)) {
+      termRaiser.accept(forcedTerm);
+    } else {
       state.setLogFloor(poll.getLogFloor());
     }
   }
@@ -145,7 +179,18 @@ public final class VoterRecovery {
         || (!poll.getVoterAddresses().isEmpty() && Files.exists(directory.overrideFile()));
   }
 
+  /** A silent voter may know later terms. They must neither be used again, nor win an election. */
+  private long chooseForcedTerm(VoterPoll poll) {
+    if (forcedTerm == 0) {
+      forcedTerm =
+          Epochs.getForcedRecoveryTerm(
+              Math.max(state.getMember().getTerm(), poll.getLogFloor().getTerm()), Instant.now());
+    }
+    return forcedTerm;
+  }
+
   private void adoptFloor(VoterPoll poll) throws IOException {
+    long term = Math.max(poll.getFloorTerm(), poll.isConclusive() ? 0 : chooseForcedTerm(poll));
     Optional<Integer> voterPeerIndex = poll.findOwnPeerIndex();
     int peerIndex = voterPeerIndex.orElse(state.getMember().getPeerIndex());
     boolean newObserver =
@@ -153,7 +198,7 @@ public final class VoterRecovery {
     LogPosition floor = poll.getLogFloor();
     logger.info(
         "Starting at term={} with a log floor of term={}, index={}",
-        poll.getFloorTerm(),
+        term,
         floor.getTerm(),
         floor.getIndex());
     updateIdentity(
@@ -161,7 +206,8 @@ public final class VoterRecovery {
         member -> {
           member
               .setPeerIndex(peerIndex)
-              .setTerm(Math.max(member.getTerm(), poll.getFloorTerm()))
+              .setDataLost(member.getDataLost() || poll.isBootstrappedLate(member.getTerm()))
+              .setTerm(Math.max(member.getTerm(), term))
               .setVotedFor(MemberRecords.toPeerId(ownAddress, peerIndex).toString());
           if (newObserver) {
             member.setRequestedRole(MemberRole.OBSERVER.name());
@@ -190,13 +236,26 @@ public final class VoterRecovery {
   }
 
   private String describeWait(VoterPoll poll) {
+    if (!poll.foreignStates().isEmpty()
+        && (poll.getVoterAddresses().isEmpty()
+            || !Collections.disjoint(
+                poll.foreignStates().keySet(), poll.getUnresponsiveAddresses()))) {
+      return "The coordinators %s hold another journal than %s or than each other, as from before a recovery. Start those with the outdated journal on their current data_directory, or on an empty one."
+          .formatted(poll.foreignStates().keySet(), directory.root());
+    }
     if (poll.getVoterAddresses().isEmpty()) {
       return "No journal was found in %s or on peers=%s. For a new cluster, run 'yardmaster bootstrap --config FILE' once for each voter, and start them again."
           .formatted(directory.root(), configuredPeers);
     }
     if (!poll.getUnresponsiveAddresses().isEmpty()) {
-      return "The journal in %s cannot be proven current, so this coordinator waits for the voters %s. If they are lost for good, %s"
-          .formatted(directory.root(), poll.getUnresponsiveAddresses(), OVERRIDE_ADVICE);
+      return "The journal in %s cannot be proven current, so this coordinator waits for the %s %s. If they are lost for good, %s"
+          .formatted(
+              directory.root(),
+              poll.getVoterAddresses().containsAll(poll.getUnresponsiveAddresses())
+                  ? "voters"
+                  : "coordinators",
+              poll.getUnresponsiveAddresses(),
+              OVERRIDE_ADVICE);
     }
     return "A majority of the voters %s have an empty, old or damaged journal. Restore their disks; otherwise %s"
         .formatted(poll.getVoterAddresses(), OVERRIDE_ADVICE);

@@ -49,8 +49,13 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
 
     List<Path> damagedPaths = new ArrayList<>();
     LogSummary log = new LogSummary(member.getInitialVotersList());
+    MemberRecord.Builder inspectedMember = member.toBuilder();
     try {
       snapshotVerifier.verifyAtStart().ifPresent(log::addSnapshot);
+      Optional<SnapshotDirectory> snapshot = directory.findLatestSnapshot();
+      if (snapshot.isPresent()) {
+        snapshot.get().readIdentity().ifPresent(inspectedMember::setJournalIdentity);
+      }
     } catch (DamagedFileException e) {
       logger.error(e.getMessage());
       damagedPaths.add(directory.snapshotsDirectory());
@@ -68,6 +73,16 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
       log.removeEntriesAfter(LogPositions.START);
     }
 
+    if (Files.exists(directory.divergenceMarkerFile())) {
+      log = new LogSummary(List.of());
+      // The marker moves last, so that a crash leaves no part of the journal in use.
+      damagedPaths =
+          List.of(
+              directory.logDirectory(),
+              directory.snapshotsDirectory(),
+              directory.divergenceMarkerFile());
+    }
+
     boolean rolledBack =
         watermark.isPresent()
             && !(hasWatermarkLog && hasTermAndVote(member, watermark.get().getMember()));
@@ -77,7 +92,7 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
         new DurableState(
             directory.memberFile(),
             watermarkFile,
-            member.toBuilder()
+            inspectedMember
                 .setTerm(Math.max(member.getTerm(), log.getLastPosition().getTerm()))
                 .setDataLost(dataLost)
                 .build(),

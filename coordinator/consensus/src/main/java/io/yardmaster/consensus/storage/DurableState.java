@@ -2,12 +2,15 @@ package io.yardmaster.consensus.storage;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.yardmaster.consensus.proto.JournalDescriptor;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberRecord;
 import io.yardmaster.consensus.proto.MemberState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class DurableState {
   private final LogSummary log;
   private final Object memberFileLock = new Object();
   private volatile MemberRecord member;
+  private volatile long latestTerm;
   private @Nullable LogPosition logFloor;
   private @Nullable LogPosition lastLogBeforeLoss;
   private boolean started;
@@ -83,10 +87,40 @@ public final class DurableState {
       MemberRecord.Builder builder = member.toBuilder();
       update.accept(builder);
       MemberRecord updatedMember = builder.build();
+      latestTerm = updatedMember.getTerm();
       ChecksummedFiles.overwriteMessage(memberFile, updatedMember);
       member = updatedMember;
       updateWatermark();
     }
+  }
+
+  /** Returns whether a term after {@code term} has been stored, or is waiting for the disk. */
+  public boolean hasLeftTerm(long term) {
+    return term < latestTerm;
+  }
+
+  /** Stores the identity of an applied entry or snapshot, unless the journal already has one. */
+  public void commitIdentity(JournalIdentity identity) throws IOException {
+    if (!member.hasJournalIdentity()) {
+      updateMember(builder -> builder.setJournalIdentity(identity));
+    }
+  }
+
+  public Optional<JournalIdentity> getCommittedIdentity() {
+    return Optional.of(member)
+        .filter(MemberRecord::hasJournalIdentity)
+        .map(MemberRecord::getJournalIdentity);
+  }
+
+  public synchronized JournalDescriptor describeJournal() {
+    Optional<JournalIdentity> committedIdentity = getCommittedIdentity();
+    JournalDescriptor.Builder journal =
+        JournalDescriptor.newBuilder()
+            .setIdentityCommitted(committedIdentity.isPresent())
+            .setLastLog(log.getLastPosition())
+            .setSnapshotIndex(log.getSnapshotIndex());
+    committedIdentity.or(log::getFirstIdentity).ifPresent(journal::setIdentity);
+    return journal.build();
   }
 
   /** Records a snapshot that has been moved to its final directory. */
@@ -109,6 +143,10 @@ public final class DurableState {
     return log.getLastPosition();
   }
 
+  public synchronized LogPosition getSnapshotPosition() {
+    return log.getSnapshotPosition();
+  }
+
   public synchronized long getSnapshotIndex() {
     return log.getSnapshotIndex();
   }
@@ -124,7 +162,11 @@ public final class DurableState {
 
   /** Returns the answer to a recovering member's poll. */
   public synchronized MemberState describeMember(long appliedIndex) {
-    MemberState.Builder state = log.describeLog(appliedIndex).setTerm(member.getTerm());
+    MemberState.Builder state =
+        log.describeLog(appliedIndex)
+            .setTerm(member.getTerm())
+            .setJournal(describeJournal())
+            .addAllObserverAddresses(getLatestPeerSets().toMembership().observers());
     if (member.getDataLost() && isRecovering()) {
       state.setDataLost(true);
       if (lastLogBeforeLoss != null) {

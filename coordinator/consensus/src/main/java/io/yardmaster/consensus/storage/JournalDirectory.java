@@ -50,6 +50,11 @@ public record JournalDirectory(Path root) {
     return root.resolve("failed");
   }
 
+  /** Returns the file whose existence says that the applied entries contradict the leader's. */
+  public Path divergenceMarkerFile() {
+    return root.resolve("diverged");
+  }
+
   public Optional<SnapshotDirectory> findLatestSnapshot() throws IOException {
     if (Files.notExists(snapshotsDirectory())) {
       return Optional.empty();

@@ -79,6 +79,17 @@ final class LogDatabase implements AutoCloseable {
     return value == null ? 1 : Longs.fromByteArray(value);
   }
 
+  /** Reads the copies of the configurations, at whose damage the library silently stops reading. */
+  void verifyConfigurations() throws RocksDBException {
+    try (RocksIterator iterator = database.newIterator(configurations)) {
+      iterator.seekToFirst();
+      while (iterator.isValid()) {
+        iterator.next();
+      }
+      iterator.status();
+    }
+  }
+
   RocksIterator createEntryIterator() {
     return database.newIterator(entries);
   }

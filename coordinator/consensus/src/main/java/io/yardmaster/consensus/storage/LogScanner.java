@@ -33,6 +33,7 @@ final class LogScanner {
       throws IOException {
     try (LogDatabase database = openDatabase(directory);
         RocksIterator entries = database.createEntryIterator()) {
+      database.verifyConfigurations();
       long firstIndex = database.readFirstIndex();
       if (firstIndex > snapshotPosition.getIndex() + 1) {
         throw new DamagedFileException(

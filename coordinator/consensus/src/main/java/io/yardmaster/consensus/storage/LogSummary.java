@@ -6,10 +6,12 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.common.collect.Comparators;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberState;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Where a durable snapshot and log end, and the configurations in them. Not thread-safe. */
@@ -17,6 +19,7 @@ final class LogSummary {
   private final NavigableMap<Long, PeerSets> peerSetsByIndex = new TreeMap<>();
   private LogPosition snapshotPosition = LogPositions.START;
   private LogPosition lastEntryPosition = LogPositions.START;
+  private Optional<JournalIdentity> firstIdentity = Optional.empty();
 
   LogSummary(List<String> initialVoters) {
     peerSetsByIndex.put(0L, PeerSets.ofVoters(initialVoters));
@@ -33,6 +36,11 @@ final class LogSummary {
 
   void addEntry(LogEntry entry) {
     lastEntryPosition = LogPositions.of(entry);
+    if (firstIdentity.isEmpty()) {
+      firstIdentity =
+          JournalIdentities.parseEntry(
+              lastEntryPosition.getTerm(), lastEntryPosition.getIndex(), entry.getData());
+    }
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
         && lastEntryPosition.getIndex() > snapshotPosition.getIndex()) {
       peerSetsByIndex.put(lastEntryPosition.getIndex(), PeerSets.of(entry));
@@ -41,9 +49,20 @@ final class LogSummary {
 
   void removeEntriesAfter(LogPosition lastKeptPosition) {
     lastEntryPosition = lastKeptPosition;
+    firstIdentity =
+        firstIdentity.filter(
+            identity -> identity.getPosition().getIndex() <= lastKeptPosition.getIndex());
     peerSetsByIndex
         .tailMap(Math.max(lastKeptPosition.getIndex(), snapshotPosition.getIndex()), false)
         .clear();
+  }
+
+  Optional<JournalIdentity> getFirstIdentity() {
+    return firstIdentity;
+  }
+
+  LogPosition getSnapshotPosition() {
+    return snapshotPosition;
   }
 
   long getSnapshotIndex() {

@@ -10,6 +10,8 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.yardmaster.consensus.JournalStateMachine;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.SnapshotManifest;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,22 +41,30 @@ public record SnapshotDirectory(Path directory) {
    * Makes the state machine's files durable, writes the manifest, and returns all file names.
    *
    * <p>A hard link to a file of {@code previous} keeps its checksum. That saves reading most of the
-   * label index, and does not certify a file that has been damaged since.
+   * label index, and does not certify a file that has been damaged since. Any other file must pass
+   * the checks of {@code stateMachine}, after its checksum has been computed.
    */
-  public Set<String> sealFiles(SnapshotMeta meta, SnapshotDirectory previous) throws IOException {
+  public Set<String> sealFiles(
+      SnapshotMeta meta,
+      Optional<JournalIdentity> identity,
+      SnapshotDirectory previous,
+      JournalStateMachine<?> stateMachine)
+      throws IOException {
     Map<String, Integer> previousChecksums = previous.readChecksumsIfIntact();
     SnapshotManifest.Builder builder =
         SnapshotManifest.newBuilder().setSnapshotMeta(meta.toByteString());
+    identity.ifPresent(builder::setJournalIdentity);
     try (Stream<Path> paths = Files.walk(createStateDirectory())) {
       for (Path path : paths.toList()) {
         if (Files.isRegularFile(path)) {
           String name = directory.relativize(path).toString();
           Integer previousChecksum = previousChecksums.get(name);
-          builder.putChecksums(
-              name,
-              previousChecksum != null && previous.hasLink(name, path)
-                  ? previousChecksum
-                  : computeChecksum(path));
+          if (previousChecksum != null && previous.hasLink(name, path)) {
+            builder.putChecksums(name, previousChecksum);
+          } else {
+            builder.putChecksums(name, computeChecksum(path));
+            verifyContent(path, stateMachine);
+          }
         }
       }
     }
@@ -92,6 +103,27 @@ public record SnapshotDirectory(Path directory) {
       throw new DamagedFileException(tableFile, "it differs from the manifest");
     }
     return meta;
+  }
+
+  /** Finds damage that predates the manifest, which an earlier release did not look for. */
+  public void verifyContents(JournalStateMachine<?> stateMachine) throws IOException {
+    for (String name : listStateFileNames()) {
+      verifyContent(directory.resolve(name), stateMachine);
+    }
+  }
+
+  private static void verifyContent(Path file, JournalStateMachine<?> stateMachine)
+      throws IOException {
+    Optional<String> damage = stateMachine.findDamage(file);
+    if (damage.isPresent()) {
+      throw new DamagedFileException(file, damage.get());
+    }
+  }
+
+  public Optional<JournalIdentity> readIdentity() throws IOException {
+    return Optional.of(readManifest())
+        .filter(SnapshotManifest::hasJournalIdentity)
+        .map(SnapshotManifest::getJournalIdentity);
   }
 
   Set<String> listStateFileNames() throws IOException {

@@ -1,12 +1,12 @@
 package io.yardmaster.consensus.storage;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.yardmaster.consensus.JournalStateMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +25,12 @@ public final class SnapshotVerifier {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotVerifier.class);
 
   private final JournalDirectory directory;
-  private final Predicate<Path> isCheckedOnRead;
+  private final JournalStateMachine<?> stateMachine;
   private volatile Set<String> deferredNames = Set.of();
 
-  public SnapshotVerifier(JournalDirectory directory, Predicate<Path> isCheckedOnRead) {
+  public SnapshotVerifier(JournalDirectory directory, JournalStateMachine<?> stateMachine) {
     this.directory = directory;
-    this.isCheckedOnRead = isCheckedOnRead;
+    this.stateMachine = stateMachine;
   }
 
   /** Verifies what cannot wait, or throws {@link DamagedFileException}. */
@@ -39,11 +39,12 @@ public final class SnapshotVerifier {
     if (snapshot.isEmpty()) {
       return Optional.empty();
     }
-    Set<String> names =
-        Files.exists(directory.failureMarkerFile())
-            ? Set.of()
-            : selectDeferredNames(snapshot.get());
+    boolean hasFailed = Files.exists(directory.failureMarkerFile());
+    Set<String> names = hasFailed ? Set.of() : selectDeferredNames(snapshot.get());
     SnapshotMeta meta = snapshot.get().verifyFilesExcept(names);
+    if (hasFailed) {
+      snapshot.get().verifyContents(stateMachine);
+    }
     deferredNames = names;
     Files.deleteIfExists(directory.failureMarkerFile());
     return Optional.of(meta);
@@ -77,7 +78,8 @@ public final class SnapshotVerifier {
     Path root = snapshot.directory();
     Set<String> names =
         snapshot.listStateFileNames().stream()
-            .filter(name -> isCheckedOnRead.and(Files::exists).test(root.resolve(name)))
+            .filter(name -> stateMachine.isCheckedOnRead(root.resolve(name)))
+            .filter(name -> Files.exists(root.resolve(name)))
             .collect(Collectors.toSet());
     long totalBytes = names.stream().mapToLong(name -> root.resolve(name).toFile().length()).sum();
     return totalBytes > MAX_UNDEFERRED_BYTES ? names : Set.of();

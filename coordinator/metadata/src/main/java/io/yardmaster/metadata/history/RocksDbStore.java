@@ -1,11 +1,14 @@
 package io.yardmaster.metadata.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +29,8 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -93,6 +98,26 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return file.toString().endsWith(".sst");
   }
 
+  /** Reads a checkpoint's table file or manifest, and describes what fails RocksDB's checksums. */
+  public static Optional<String> findDamage(Path file) throws IOException {
+    try (Options readOptions = new Options().setMaxOpenFiles(MAX_OPEN_FILES)) {
+      if (isTableFile(file)) {
+        try (SstFileReader reader = new SstFileReader(readOptions)) {
+          reader.open(file.toString());
+          reader.verifyChecksum();
+        }
+      } else if (file.getFileName().toString().startsWith("MANIFEST-")) {
+        RocksDB.openReadOnly(readOptions, requireNonNull(file.getParent()).toString()).close();
+      }
+      return Optional.empty();
+    } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.IOError) {
+        throw new IOException("Cannot read " + file, e);
+      }
+      return Optional.of(e.toString());
+    }
+  }
+
   @Override
   public @Nullable ByteString get(ByteString key) {
     return runOperation(() -> Optional.ofNullable(database.get(key.toByteArray())))
@@ -156,7 +181,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       for (Path file : files.toList()) {
         Path target = directory.resolve(file.getFileName());
         if (isTableFile(file)) {
-          Files.createLink(target, file);
+          linkOrCopyFile(file, target);
         } else {
           Files.copy(file, target);
         }
@@ -192,6 +217,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       throw new UncheckedIOException(new IOException("Label index failed in " + directory, e));
     } finally {
       handleLock.readLock().unlock();
+    }
+  }
+
+  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException e) {
+      // The journal can be on another file system. Any other cause fails the copy too.
+      Files.copy(source, target);
     }
   }
 
