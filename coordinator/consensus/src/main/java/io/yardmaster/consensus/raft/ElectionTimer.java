@@ -47,6 +47,12 @@ final class ElectionTimer {
   /** The latest heartbeat gap in which the leader's port refused a connection. */
   private volatile @Nullable HeartbeatGap unreachableLeaderGap;
 
+  /**
+   * A recovering member whose log has one voter needs no pre-vote, and would raise the term for
+   * ever.
+   */
+  private volatile boolean suspended;
+
   private long lastTermWithLeader;
   private @Nullable CompletableFuture<MemberState> probe;
 
@@ -86,6 +92,9 @@ final class ElectionTimer {
 
   /** Thread-safe. */
   int getTimeoutMillis() {
+    if (suspended) {
+      return Integer.MAX_VALUE;
+    }
     if (getHeartbeatGap().equals(unreachableLeaderGap)) {
       return HEARTBEATS_BEFORE_PROBE * heartbeatMillis;
     }
@@ -111,6 +120,8 @@ final class ElectionTimer {
   /** Call it periodically, from one thread. */
   void checkLeader() {
     PeerId leader = node.getLeaderId();
+    suspended =
+        leader == null && state.isRecovering() && state.getLatestPeerSets().voters().size() == 1;
     if (leader != null) {
       lastTermWithLeader = state.getMember().getTerm();
     }
