@@ -2,6 +2,7 @@ package io.yardmaster.master;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.MessageLite;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.ConnectionWarmer;
@@ -23,6 +24,7 @@ import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -59,7 +61,8 @@ public final class Master implements LeadershipListener {
   private @Nullable Term term;
   private volatile @Nullable ActiveMaster activeMaster;
 
-  private Master(MasterEnvironment environment) {
+  @VisibleForTesting
+  Master(MasterEnvironment environment) {
     this.environment = environment;
   }
 
@@ -125,13 +128,47 @@ public final class Master implements LeadershipListener {
   }
 
   private void beginTerm(long raftTerm) {
+    Term newTerm = replaceTerm(raftTerm);
+    if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)) {
+      logger.info("Reading the nodes' epochs after a forced recovery");
+      // The term is replaced because it takes those calls for the nodes' first heartbeats.
+      new ForcedRecovery(newTerm, epoch -> beginForcedEpoch(replaceTerm(raftTerm), epoch))
+          .readEpochs();
+    } else {
+      beginEpoch(newTerm, BeginEpoch.newBuilder());
+    }
+  }
+
+  private Term replaceTerm(long raftTerm) {
     endTerm();
     Term newTerm = new Term(environment, raftTerm, () -> restartTerm(raftTerm));
     term = newTerm;
-    BeginEpoch.Builder record =
-        BeginEpoch.newBuilder()
-            .setMasterAddress(newTerm.getSetting(CoordinatorSettings.RPC_ADDRESS))
-            .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
+    return newTerm;
+  }
+
+  private void beginForcedEpoch(Term newTerm, long highestNodeEpoch) {
+    boolean canSkipIds = newTerm.getImage().supports(Feature.JOURNAL_IDENTITY);
+    if (!canSkipIds && highestNodeEpoch > newTerm.getImage().epoch()) {
+      int level = Feature.JOURNAL_IDENTITY.getLevel();
+      newTerm.raiseAlert(
+          "forced recovery",
+          _ -> true,
+          "The forced recovery has lost the entries of epoch=%d. The feature level is raised to %d, so that their ids are not issued again"
+              .formatted(highestNodeEpoch, level));
+      newTerm.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(level), _ -> {});
+      canSkipIds = true;
+    }
+    BeginEpoch.Builder record = BeginEpoch.newBuilder();
+    if (canSkipIds) {
+      record.setForcedRecovery(true).setHighestNodeEpoch(highestNodeEpoch);
+    }
+    beginEpoch(newTerm, record);
+  }
+
+  private void beginEpoch(Term newTerm, BeginEpoch.Builder record) {
+    record
+        .setMasterAddress(newTerm.getSetting(CoordinatorSettings.RPC_ADDRESS))
+        .setClusterId(environment.random().nextInt(1, Integer.MAX_VALUE));
     boolean isNewCluster = newTerm.getImage().epoch() == 0;
     newTerm.propose(
         JournalRecord.newBuilder().setBeginEpoch(record),

@@ -3,16 +3,19 @@ package io.yardmaster.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.IdRanges;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.SkippedIds;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -169,7 +172,25 @@ public record MetadataImage(
   public boolean isIdBlockClosed(long txnId) {
     return cluster.getFirstTxnId() <= txnId
         && txnId < cluster.getNextTxnId()
-        && !isIdBlockOpen(txnId);
+        && !isIdBlockOpen(txnId)
+        && cluster.getSkippedIdsList().stream()
+            .noneMatch(ids -> ids.getFirstTxnId() <= txnId && txnId < ids.getEndTxnId());
+  }
+
+  /** Returns the range with {@code objectId}, if a forced recovery has passed over it. */
+  public Optional<SkippedIds> findSkippedIds(long objectId) {
+    return cluster.getSkippedIdsList().stream()
+        .filter(ids -> ids.getFirstId() <= objectId && objectId < ids.getEndId())
+        .findAny();
+  }
+
+  /** Returns a table's {@code nextColumnId}, moved past the ids that a forced recovery forgot. */
+  public int skipForgottenColumnIds(int nextColumnId) {
+    return cluster.getSkippedIdsCount() == 0
+        ? nextColumnId
+        : Math.toIntExact(
+            IdRanges.COLUMN.advanceToRange(
+                cluster.getSkippedIdsList().getLast().getEpoch(), nextColumnId));
   }
 
   /** Returns whether a layout has the replica that a node describes. */

@@ -6,6 +6,7 @@ import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.proto.SkippedIds;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Reply;
@@ -72,7 +73,12 @@ public final class RetiredReplicaScanner {
     }
 
     void listNextRange() {
-      if (getStartId() == endId || !hasSurplus(nodeId)) {
+      for (SkippedIds skipped : term.getImage().cluster().getSkippedIdsList().reversed()) {
+        if (skipped.getFirstId() < endId && endId <= skipped.getEndId()) {
+          endId = skipped.getFirstId();
+        }
+      }
+      if (getStartId() >= endId || !hasSurplus(nodeId)) {
         // Unknown tablets are never dropped (S10), so a surplus can remain and repeat the scan.
         Duration pause = Duration.ofNanos(term.nanoTime() - startNanos).multipliedBy(PAUSE_FACTOR);
         term.schedule(Comparators.min(pause, MAX_PAUSE), () -> scannedNodeIds.remove(nodeId));

@@ -215,7 +215,9 @@ public record History(VersionedStore store, MetadataImage image) {
     long replicaId = replica.getReplicaId();
     return isAdopted(replicaId)
         ? store.find(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.parser()).isPresent()
-        : replicaId < image.nextId() && !image.isPlaced(replica);
+        : replicaId < image.nextId()
+            && !image.isPlaced(replica)
+            && image.findSkippedIds(replicaId).isEmpty();
   }
 
   /** Records a replica's removal. The id range suffices for all but adopted replicas. */

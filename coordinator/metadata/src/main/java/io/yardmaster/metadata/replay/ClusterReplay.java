@@ -1,9 +1,13 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.common.Epochs;
+import io.yardmaster.common.IdRanges;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.SkippedIds;
 
 /** Epochs (S1), the feature level (S14) and blocks of txn_ids (S4). */
 record ClusterReplay(MetadataDelta delta) {
@@ -19,6 +23,36 @@ record ClusterReplay(MetadataDelta delta) {
         cluster
             .setEpoch(cluster.getEpochOffset() + term)
             .setMasterAddress(record.getMasterAddress())
+            .build();
+    if (record.getForcedRecovery() && delta.toImage().supports(Feature.JOURNAL_IDENTITY)) {
+      skipForgottenIds(record.getHighestNodeEpoch());
+    }
+  }
+
+  private void skipForgottenIds(long highestNodeEpoch) {
+    ClusterState cluster = delta.cluster;
+    long epochIncrement =
+        Epochs.FORCED_RECOVERY_STEP
+            * Math.max(0, Epochs.countForcedRecoveries(cluster.getEpoch(), highestNodeEpoch) + 1);
+    long epoch = cluster.getEpoch() + epochIncrement;
+    SkippedIds skipped =
+        SkippedIds.newBuilder()
+            .setEpoch(epoch)
+            .setFirstId(cluster.getNextId())
+            .setEndId(IdRanges.OBJECT.getFirstId(epoch, cluster.getNextId()))
+            .setFirstTxnId(cluster.getNextTxnId())
+            .setEndTxnId(IdRanges.TRANSACTION.getFirstId(epoch, cluster.getNextTxnId()))
+            .build();
+    // A journal that has allocated nothing stays one into which a tier can be adopted.
+    boolean unused = cluster.getNextId() == cluster.getFirstId();
+    delta.cluster =
+        cluster.toBuilder()
+            .setEpoch(epoch)
+            .setEpochOffset(cluster.getEpochOffset() + epochIncrement)
+            .setFirstId(unused ? skipped.getEndId() : cluster.getFirstId())
+            .setNextId(skipped.getEndId())
+            .setNextTxnId(skipped.getEndTxnId())
+            .addSkippedIds(skipped)
             .build();
   }
 

@@ -51,7 +51,10 @@ public final class AlterTableStatement {
     }
     DefinitionEditor editor =
         new DefinitionEditor(
-            table.definition(),
+            table.definition().toBuilder()
+                .setNextColumnId(
+                    context.getImage().skipForgottenColumnIds(table.definition().getNextColumnId()))
+                .build(),
             parser,
             context.getStartTime().atZone(context.getVariables().getTimeZone()));
     statement.definitionChange().forEach(editor::applyChange);

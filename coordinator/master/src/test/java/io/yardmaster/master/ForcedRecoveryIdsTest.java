@@ -1,0 +1,110 @@
+package io.yardmaster.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.yardmaster.cluster.LocalMetadataView;
+import io.yardmaster.common.Epochs;
+import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.master.warmup.StubEnvironment;
+import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.BeginEpoch;
+import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.rpc.StorageClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ForcedRecoveryIdsTest {
+  private static final long CLUSTER_ID = 7;
+  private static final long FORCED_TERM = Epochs.FORCED_RECOVERY_STEP;
+
+  @Test
+  void skipsForgottenIdsAndKeepsTheirReplicasAndRowsets() {
+    History history = forceRecovery(3, /* nodeEpoch= */ 1);
+
+    MetadataImage image = history.image();
+    long forgottenTxnId = 1L << 40;
+    assertThat(image.nextId()).isGreaterThan(1L << 32);
+    assertThat(image.cluster().getNextTxnId()).isGreaterThan(forgottenTxnId);
+    assertThat(image.skipForgottenColumnIds(3)).isGreaterThan(10_000);
+    assertThat(image.isIdBlockClosed(forgottenTxnId)).isFalse();
+    assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(100).build()))
+        .isFalse();
+    assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(1).build())).isTrue();
+  }
+
+  @Test
+  void passesEarlierRecoveryFromSameDisk() {
+    MetadataImage first = forceRecovery(3, /* nodeEpoch= */ 1).image();
+
+    MetadataImage second = forceRecovery(3, first.epoch()).image();
+
+    assertThat(second.epoch()).isGreaterThan(first.epoch());
+    assertThat(second.nextId()).isGreaterThan(first.nextId() + (1L << 32));
+  }
+
+  @Test
+  void staysBelowFenceOfAnotherJournal() {
+    long fenceEpoch = Epochs.getNextFenceEpoch(1);
+
+    assertThat(forceRecovery(3, fenceEpoch).image().epoch()).isLessThan(fenceEpoch);
+  }
+
+  @Test
+  void raisesFeatureLevelOnlyIfNodeHasForgottenEpoch() {
+    assertThat(forceRecovery(2, /* nodeEpoch= */ 1).image().featureLevel()).isEqualTo(2);
+
+    MetadataImage outdated = forceRecovery(2, /* nodeEpoch= */ 2).image();
+
+    assertThat(outdated.featureLevel()).isEqualTo(3);
+    assertThat(outdated.nextId()).isGreaterThan(1L << 32);
+  }
+
+  /** Starts a master in a forced term, on a journal with one node whose last epoch is 1. */
+  private static History forceRecovery(int featureLevel, long nodeEpoch) {
+    try (ThreadEventLoop loop = new ThreadEventLoop("test")) {
+      MasterEnvironment stubs = StubEnvironment.create(loop);
+      JournalEntry.Builder entry = JournalEntry.newBuilder().setFormatVersion(featureLevel);
+      entry.addRecordsBuilder().setBeginEpoch(BeginEpoch.newBuilder().setClusterId(CLUSTER_ID));
+      entry.addRecordsBuilder().setRaiseFeatureLevel(featureLevel);
+      entry
+          .addRecordsBuilder()
+          .getCommandBuilder()
+          .getCommandBuilder()
+          .getAddNodesBuilder()
+          .addAddresses("a:1");
+      stubs.journal().append(1, entry.build().toByteArray()).join();
+      Reply.Builder reply = Reply.newBuilder();
+      reply.getHeartbeatBuilder().getNodeInfoBuilder().setClusterId(CLUSTER_ID).setEpoch(nodeEpoch);
+      StorageClient nodes =
+          Reflection.newProxy(
+              StorageClient.class, (_, _, _) -> CompletableFuture.completedFuture(reply.build()));
+
+      new Master(
+              new MasterEnvironment(
+                  stubs.settings(),
+                  loop,
+                  loop,
+                  stubs.random(),
+                  stubs.stateMachine(),
+                  stubs.journal(),
+                  nodes,
+                  stubs.peerClient(),
+                  stubs.peerServer(),
+                  stubs.meterRegistry()))
+          .onLeaderStart(FORCED_TERM);
+
+      return stubs
+          .stateMachine()
+          .getHistory(
+              new LocalMetadataView(stubs.stateMachine(), stubs.journal(), loop)
+                  .awaitImage(image -> image.epoch() > 1, Duration.ofSeconds(30))
+                  .join());
+    }
+  }
+}
