@@ -54,7 +54,9 @@ final class CommandProcessor implements AutoCloseable {
       PacketChannel packets,
       ResponseWriter responses,
       ServerResources resources,
-      boolean allowsMultipleStatements) {
+      boolean allowsMultipleStatements,
+      int lastStatementId) {
+    this.lastStatementId = lastStatementId;
     this.session = session;
     this.packets = packets;
     this.responses = responses;
@@ -68,6 +70,10 @@ final class CommandProcessor implements AutoCloseable {
 
   boolean allowsMultipleStatements() {
     return allowsMultipleStatements;
+  }
+
+  int getLastStatementId() {
+    return lastStatementId;
   }
 
   CharacterSet getCharacterSet() {

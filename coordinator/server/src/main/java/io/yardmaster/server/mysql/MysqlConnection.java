@@ -141,8 +141,11 @@ final class MysqlConnection implements Runnable {
         findProcessor()
             .map(CommandProcessor::allowsMultipleStatements)
             .orElse(handshake.getCapabilities().contains(Capabilities.MULTI_STATEMENTS));
+    // A driver may keep statement ids across a reset, so the new session must not reuse them.
+    int lastStatementId = findProcessor().map(CommandProcessor::getLastStatementId).orElse(0);
     CommandProcessor newProcessor =
-        new CommandProcessor(session, packets, responses, resources, allowsMultipleStatements);
+        new CommandProcessor(
+            session, packets, responses, resources, allowsMultipleStatements, lastStatementId);
     processor = newProcessor;
     newProcessor.useDatabase(database);
   }

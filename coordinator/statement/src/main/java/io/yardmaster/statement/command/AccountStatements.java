@@ -28,6 +28,7 @@ import io.yardmaster.statement.security.AccountDirectory;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.CredentialCodec;
 import io.yardmaster.statement.security.HostPatterns;
+import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
@@ -157,10 +158,7 @@ public final class AccountStatements {
         ifExists,
         () -> {
           Account account = checkNotBuiltIn(accountSupplier.get());
-          (account.getRole()
-                  ? account.getGrantsList()
-                  : accounts.getEffectiveGrants(account.getName()))
-              .forEach(this::checkGrantable);
+          listGrants(account).forEach(this::checkGrantable);
           executeChange(Command.ChangeAccount.newBuilder().setExpectedAccount(account));
         },
         ErrorCode.OBJECT_NOT_FOUND);
@@ -181,10 +179,18 @@ public final class AccountStatements {
 
   private void changePrivileges(ChangePrivilegesContext statement) {
     List<Grant> grants = new GrantDecoder(context).decodeGrants(statement);
-    grants.forEach(this::checkGrantable);
+    Grant first = grants.getFirst(); // All have the same scope.
+    context.checkPrivilege(
+        Privilege.GRANT_PRIV, new TableName(first.getDatabase(), first.getTable()));
+    if (statement.revoke == null) {
+      grants.forEach(this::checkGrantable);
+    }
     Account account =
         checkNotBuiltIn(
             statement.role == null ? getUser(statement.account()) : getRole(statement.role));
+    if (statement.revoke != null) {
+      checkRevocable(account, first);
+    }
     replaceAccount(
         account,
         account.toBuilder()
@@ -197,6 +203,9 @@ public final class AccountStatements {
     List<String> roleNames =
         statement.nameOrString().stream().map(this::getGrantableRoleName).toList();
     Account user = checkNotBuiltIn(getUser(statement.account()));
+    if (statement.revoke != null) {
+      checkRevocable(user, Grant.getDefaultInstance());
+    }
     replaceAccount(
         user,
         user.toBuilder()
@@ -231,6 +240,20 @@ public final class AccountStatements {
 
   private void executeChange(Command.ChangeAccount.Builder change) {
     context.executeCommand(Command.newBuilder().setChangeAccount(change));
+  }
+
+  private List<Grant> listGrants(Account account) {
+    return account.getRole()
+        ? account.getGrantsList()
+        : accounts.getEffectiveGrants(account.getName());
+  }
+
+  /** Requires every privilege that {@code account} has within the scope of {@code revoked}. */
+  private void checkRevocable(Account account, Grant revoked) {
+    listGrants(account).stream()
+        .filter(grant -> Identity.coversName(revoked.getDatabase(), grant.getDatabase()))
+        .filter(grant -> Identity.coversName(revoked.getTable(), grant.getTable()))
+        .forEach(this::checkGrantable);
   }
 
   private void checkGrantable(Grant grant) {

@@ -17,6 +17,7 @@ import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.TableName;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Decodes the privileges and the scope of GRANT and REVOKE. */
@@ -31,13 +32,14 @@ record GrantDecoder(StatementContext context) {
 
   List<Grant> decodeGrants(ChangePrivilegesContext statement) {
     TableName scope = decodeScope(statement.privilegeScope());
+    List<Privilege> allPrivileges =
+        statement.revoke == null ? DATA_PRIVILEGES : listPrivileges(scope);
     List<Grant> grants = new ArrayList<>();
     for (Privilege privilege :
-        statement.privilege().stream().flatMap(name -> decodePrivileges(name).stream()).toList()) {
-      checkValid(
-          !privilege.isGlobalOnly() || scope.database().equals(Identity.ALL),
-          "%s exists only on *.*",
-          privilege);
+        statement.privilege().stream()
+            .flatMap(name -> decodePrivileges(name, allPrivileges).stream())
+            .toList()) {
+      checkValid(listPrivileges(scope).contains(privilege), "%s exists only on *.*", privilege);
       grants.add(
           Grant.newBuilder()
               .setPrivilege(privilege.name())
@@ -69,10 +71,18 @@ record GrantDecoder(StatementContext context) {
     return name;
   }
 
-  private static List<Privilege> decodePrivileges(PrivilegeContext syntax) {
+  /** Returns every privilege that exists on {@code scope}. */
+  private static List<Privilege> listPrivileges(TableName scope) {
+    return Arrays.stream(Privilege.values())
+        .filter(privilege -> !privilege.isGlobalOnly() || scope.database().equals(Identity.ALL))
+        .toList();
+  }
+
+  private static List<Privilege> decodePrivileges(
+      PrivilegeContext syntax, List<Privilege> allPrivileges) {
     String name = Ascii.toUpperCase(syntax.start.getText());
     return name.equals("ALL")
-        ? DATA_PRIVILEGES
+        ? allPrivileges
         : List.of(
             Enums.getIfPresent(Privilege.class, name.endsWith("_PRIV") ? name : name + "_PRIV")
                 .toJavaUtil()

@@ -113,7 +113,8 @@ public record Identity(String user, String host, long accountId) {
         .isPresent();
   }
 
-  private static boolean coversName(String grantedName, String name) {
+  /** Returns whether {@code grantedName} is {@link #ALL} or equals {@code name}. */
+  public static boolean coversName(String grantedName, String name) {
     return grantedName.equals(ALL) || grantedName.equals(name);
   }
 

@@ -55,9 +55,6 @@ class AccountKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-19: REVOKE ALL PRIVILEGES leaves ADMIN_PRIV",
-      withExceptions = KnownIssueError.class)
   void revokesAdministrationWithAllPrivileges() {
     IssueDatabase database =
         IssueDatabase.create(
@@ -65,16 +62,10 @@ class AccountKnownIssuesTest {
             "GRANT ALL, ADMIN_PRIV ON *.* TO $db",
             "REVOKE ALL PRIVILEGES ON *.* FROM $db");
 
-    assertCorrectBehavior(
-        () ->
-            assertThat(database.withOwnUser("").isAccepted("CREATE VIEW v AS SELECT 1 AS k"))
-                .isFalse());
+    assertThat(database.withOwnUser("").isAccepted("CREATE VIEW v AS SELECT 1 AS k")).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-20: GRANT_PRIV suffices to revoke from an account with more privileges",
-      withExceptions = KnownIssueError.class)
   void refusesRevocationFromMorePrivilegedAccount() {
     IssueDatabase database =
         IssueDatabase.create(
@@ -83,11 +74,8 @@ class AccountKnownIssuesTest {
             "CREATE USER $db_owner",
             "GRANT ALL, GRANT_PRIV, NODE_PRIV ON *.* TO $db_owner");
 
-    assertCorrectBehavior(
-        () ->
-            assertThat(
-                    database.withOwnUser("").isAccepted("REVOKE SELECT_PRIV ON *.* FROM $db_owner"))
-                .isFalse());
+    assertThat(database.withOwnUser("").isAccepted("REVOKE SELECT_PRIV ON *.* FROM $db_owner"))
+        .isFalse();
   }
 
   @Test

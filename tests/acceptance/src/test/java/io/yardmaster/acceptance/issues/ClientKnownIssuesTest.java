@@ -275,9 +275,6 @@ class ClientKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-17: after a session reset, an old handle executes another statement",
-      withExceptions = KnownIssueError.class)
   void refusesStatementHandleFromBeforeReset() throws SQLException {
     database.loadRows("t", "1,a");
     try (Connection connection = database.client().openConnection("&useServerPrepStmts=true");
@@ -289,7 +286,7 @@ class ClientKnownIssuesTest {
       }
     }
 
-    assertCorrectBehavior(() -> assertThat(database.executeSql("SELECT k FROM t")).hasSize(1));
+    assertThat(database.executeSql("SELECT k FROM t")).hasSize(1);
   }
 
   @Test
