@@ -45,6 +45,18 @@ public final class IngestSettings {
           1,
           "Number of partitions in a table beyond which loads create no more.");
 
+  public static final Setting<Long> MAX_DELETE_PREDICATE_BYTES_PER_NODE =
+      Setting.ofBytes(
+          "max_delete_predicate_bytes_per_node",
+          "128MiB",
+          "Heap of one storage node that the stored predicates of DELETE may take. Use an eighth of the node's heap.");
+
+  public static final Setting<Duration> DELETE_PREDICATE_RELEASE_DELAY =
+      Setting.ofDuration(
+          "delete_predicate_release_delay",
+          "10m",
+          "Time for which the predicate of a DELETE counts even if the nodes have merged it. Use their stale_rowset_retention.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           LOAD_COMMIT_TIMEOUT,
@@ -53,6 +65,8 @@ public final class IngestSettings {
           LOAD_PRECOMMIT_TIMEOUT,
           MAX_JOURNALED_LOAD_BYTES,
           MAX_LOAD_QUEUE_DELAY,
+          MAX_DELETE_PREDICATE_BYTES_PER_NODE,
+          DELETE_PREDICATE_RELEASE_DELAY,
           MAX_AUTOMATIC_PARTITIONS);
 
   private IngestSettings() {}

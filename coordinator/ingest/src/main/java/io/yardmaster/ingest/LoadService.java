@@ -27,9 +27,7 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.proto.LoadLabel;
-import io.yardmaster.protocol.DeletePredicate;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -132,12 +130,11 @@ public final class LoadService {
   }
 
   /** Deletes the rows of the given partitions that satisfy {@code predicate} (W5). */
-  public CompletableFuture<LoadResult> deleteRows(
-      LoadRequest request, List<Long> partitionIds, DeletePredicate predicate) {
+  public CompletableFuture<LoadResult> deleteRows(LoadRequest request, Chunk.Deletion deletion) {
     WriteSchema schema = WriteSchema.ofAllColumns(request.table());
     return directCommitter.commitChunk(
         schema,
-        new Chunk.Deletion(partitionIds, predicate),
+        deletion,
         createLabel(request),
         request.commitOptions(),
         context.createDeadline(request.timeout()));

@@ -108,6 +108,9 @@ public enum Feature {
   /** Deletions conflict with the pre-commits whose sums fit only together with the stored ones. */
   SUM_DELETION_CONFLICTS(3),
 
+  /** The size of the delete predicates that each tablet retains, and {@code ReleasePredicates}. */
+  RETAINED_PREDICATES(3),
+
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3);
 

@@ -1,20 +1,37 @@
 package io.yardmaster.metadata;
 
+import io.yardmaster.metadata.proto.RetainedPredicates;
+import java.util.List;
+
 /**
  * What replay has derived from the writes into one partition, to check later commits against.
  *
  * @param sumBound no stored integer or decimal SUM exceeds this fraction of its type's limit; 0 if
  *     no bound is known
  * @param lastDeletionIndex the journal index at which the last deletion of a key became visible
+ * @param retainedPredicates oldest first
  */
-public record WriteSummary(double sumBound, long lastDeletionIndex) {
-  public static final WriteSummary EMPTY = new WriteSummary(0, 0);
+public record WriteSummary(
+    double sumBound, long lastDeletionIndex, List<RetainedPredicates> retainedPredicates) {
+  public static final WriteSummary EMPTY = new WriteSummary(0, 0, List.of());
 
   public WriteSummary withSumBound(double newBound) {
-    return new WriteSummary(newBound, lastDeletionIndex);
+    return new WriteSummary(newBound, lastDeletionIndex, retainedPredicates);
   }
 
   public WriteSummary withLastDeletionIndex(long newIndex) {
-    return new WriteSummary(sumBound, newIndex);
+    return new WriteSummary(sumBound, newIndex, retainedPredicates);
+  }
+
+  public WriteSummary withRetainedPredicates(List<RetainedPredicates> entries) {
+    return new WriteSummary(sumBound, lastDeletionIndex, List.copyOf(entries));
+  }
+
+  /** Returns the bytes of one replica of each tablet. */
+  public static long sumHeapBytes(List<RetainedPredicates> entries) {
+    return entries.stream()
+        .flatMap(entry -> entry.getHeapBytesList().stream())
+        .mapToLong(Long::longValue)
+        .sum();
   }
 }

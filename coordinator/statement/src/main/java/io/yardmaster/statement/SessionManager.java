@@ -15,6 +15,7 @@ import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.SessionRegistry;
 import io.yardmaster.statement.session.SessionVariables;
+import io.yardmaster.statement.write.PredicateBudget;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
@@ -50,6 +51,7 @@ public final class SessionManager {
             authenticator.getCodec(),
             new QueryRunner(parser, planner, executor),
             loads,
+            new PredicateBudget(cluster),
             diagnostics.incidents());
     this.sample = new QuerySample(cluster);
     this.recorder =

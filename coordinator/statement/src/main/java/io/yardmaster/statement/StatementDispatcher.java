@@ -37,6 +37,7 @@ import io.yardmaster.statement.session.SessionStatements;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.write.InsertStatements;
+import io.yardmaster.statement.write.PredicateBudget;
 import io.yardmaster.statement.write.UpdateStatements;
 import java.util.List;
 
@@ -49,6 +50,7 @@ final class StatementDispatcher {
   private final CredentialCodec credentialCodec;
   private final QueryRunner queries;
   private final LoadService loads;
+  private final PredicateBudget predicateBudget;
   private final SessionStatements sessionStatements;
   private final ReadStatements readStatements;
 
@@ -58,11 +60,13 @@ final class StatementDispatcher {
       CredentialCodec credentialCodec,
       QueryRunner queries,
       LoadService loads,
+      PredicateBudget predicateBudget,
       Incidents incidents) {
     this.parser = parser;
     this.credentialCodec = credentialCodec;
     this.queries = queries;
     this.loads = loads;
+    this.predicateBudget = predicateBudget;
     this.sessionStatements = new SessionStatements(sessions, parser, queries::evaluateConstant);
     this.readStatements = new ReadStatements(queries, sessions, incidents);
   }
@@ -147,7 +151,7 @@ final class StatementDispatcher {
       case UpdateStatementContext update ->
           new UpdateStatements(context, queries, loads).updateRows(update);
       case DeleteStatementContext delete ->
-          new UpdateStatements(context, queries, loads).deleteRows(delete);
+          new UpdateStatements(context, queries, loads).deleteRows(delete, predicateBudget);
       default -> {
         executeCommand(statement, context);
         yield StatementResult.EMPTY;

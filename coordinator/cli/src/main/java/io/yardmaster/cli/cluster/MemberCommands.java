@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 
@@ -29,7 +30,7 @@ final class MemberCommands {
       List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx1g", "-XX:-UsePerfData");
 
   /** From this many nodes on, their footprint matters more than the peak speed of each. */
-  private static final int DENSE_NODE_COUNT = 16;
+  static final int DENSE_NODE_COUNT = 16;
 
   private static final int MIN_COORDINATOR_CORE_COUNT = 4;
 
@@ -42,6 +43,10 @@ final class MemberCommands {
           "-XX:ActiveProcessorCount=1",
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0");
+
+  /** The coordinator settings whose defaults assume a larger heap on the nodes. */
+  static final Map<String, String> DENSE_NODE_LIMITS =
+      Map.of("max_delete_predicate_bytes_per_node", "16MiB");
 
   /** From this many nodes on, the machine is large, and page faults on it stall coordinators. */
   private static final int LARGE_NODE_COUNT = 100;

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.yardmaster.cluster.WrittenChunk;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
@@ -30,28 +32,45 @@ public sealed interface Chunk {
   /** Sets the item's content for one tablet, if the chunk has any. */
   void setContent(long partitionId, int bucket, WriteItem.Builder item);
 
-  /** A delete predicate for every tablet of the partitions. It is its transaction's only chunk. */
-  record Deletion(List<Long> partitionIds, DeletePredicate predicate) implements Chunk {
+  /**
+   * A delete predicate, which is its transaction's only chunk.
+   *
+   * @param tabletsByPartitionId what the tablets store, which removes the same rows as {@code
+   *     predicate}
+   */
+  record Deletion(DeletePredicate predicate, Map<Long, TabletPredicates> tabletsByPartitionId)
+      implements Chunk {
+    @Override
+    public Collection<Long> partitionIds() {
+      return tabletsByPartitionId.keySet();
+    }
+
     @Override
     public List<WrittenChunk> splitByPartition(long txnId, int chunkIndex, WriteSchema schema) {
-      return partitionIds.stream()
+      return partitionIds().stream()
           .<WrittenChunk>map(id -> new WrittenChunk.Deletion(txnId, id, predicate))
           .toList();
     }
 
     @Override
     public WriteEffects effects() {
-      return new WriteEffects(Map.of(), /* deletesRows= */ true);
+      return new WriteEffects(Map.of(), /* deletesRows= */ true, tabletsByPartitionId);
     }
 
     @Override
     public void setContent(long partitionId, int bucket, WriteItem.Builder item) {
-      item.setDeletePredicate(predicate);
+      if (hasContent(partitionId, bucket)) {
+        item.setDeletePredicate(getTablets(partitionId).predicates().get(bucket));
+      }
     }
 
     @Override
     public boolean hasContent(long partitionId, int bucket) {
-      return true;
+      return getTablets(partitionId).hasPredicate(bucket);
+    }
+
+    private TabletPredicates getTablets(long partitionId) {
+      return requireNonNull(tabletsByPartitionId.get(partitionId));
     }
   }
 

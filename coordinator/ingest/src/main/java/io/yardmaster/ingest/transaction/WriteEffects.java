@@ -11,9 +11,11 @@ import java.util.Map;
  *
  * @param sumBounds see {@link SumColumn#computeBounds}
  * @param deletesRows whether the write may remove stored rows
+ * @param predicates the delete predicates, by partition id
  */
-public record WriteEffects(Map<Long, Double> sumBounds, boolean deletesRows) {
-  static final WriteEffects NONE = new WriteEffects(Map.of(), /* deletesRows= */ false);
+public record WriteEffects(
+    Map<Long, Double> sumBounds, boolean deletesRows, Map<Long, TabletPredicates> predicates) {
+  static final WriteEffects NONE = new WriteEffects(Map.of(), /* deletesRows= */ false, Map.of());
 
   static WriteEffects ofRows(WriteSchema schema, PartitionedRows rows, MetadataImage image) {
     return new WriteEffects(
@@ -22,13 +24,18 @@ public record WriteEffects(Map<Long, Double> sumBounds, boolean deletesRows) {
             .catalog()
             .findTable(schema.tableId())
             .filter(table -> DeleteMarker.of(table, schema).isSetInAnyRow(rows))
-            .isPresent());
+            .isPresent(),
+        Map.of());
   }
 
   WriteEffects plus(WriteEffects other) {
     Map<Long, Double> totalBounds = new HashMap<>(sumBounds);
     other.sumBounds.forEach((id, bound) -> totalBounds.merge(id, bound, Double::sum));
-    return new WriteEffects(totalBounds, deletesRows || other.deletesRows);
+    // A deletion is its transaction's only chunk.
+    return new WriteEffects(
+        totalBounds,
+        deletesRows || other.deletesRows,
+        predicates.isEmpty() ? other.predicates : predicates);
   }
 
   /** Returns {@code write} with these effects, as far as the feature level allows. */
@@ -39,6 +46,10 @@ public record WriteEffects(Map<Long, Double> sumBounds, boolean deletesRows) {
     }
     if (image.supports(Feature.KEY_DELETION_CONFLICTS)) {
       write.setDeletesKeys(deletesRows).setKeysReadIndex(options.keysReadIndex());
+    }
+    TabletPredicates tablets = predicates.get(write.getPartitionId());
+    if (tablets != null && image.supports(Feature.RETAINED_PREDICATES)) {
+      write.addAllPredicateHeapBytes(tablets.estimateHeapBytes());
     }
     return write.build();
   }

@@ -203,6 +203,8 @@ public final class JournalReplay {
       case DROP_UNUSED_PARTITIONS ->
           recycleBin.dropUnusedPartitions(command.getDropUnusedPartitions());
       case CHANGE_ACCOUNT -> new AccountReplay(delta).changeAccount(command.getChangeAccount());
+      case RELEASE_PREDICATES ->
+          new RetainedPredicateReplay(delta).releasePredicates(command.getReleasePredicates());
       case SET_SUM_BOUND -> new SumBoundReplay(delta).setMeasuredBound(command.getSetSumBound());
       case ADD_NODES -> nodes.addNodes(command.getAddNodes());
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());

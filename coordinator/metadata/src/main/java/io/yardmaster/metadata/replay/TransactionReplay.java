@@ -319,6 +319,7 @@ record TransactionReplay(MetadataDelta delta) {
       if (partition != null) {
         Partition committed = partition.withNextVersionCommitted(write);
         delta.putPartition(committed);
+        new RetainedPredicateReplay(delta).addPredicates(write);
         builder.addPartitions(PartitionWrites.assignVersions(write, committed));
       }
     }

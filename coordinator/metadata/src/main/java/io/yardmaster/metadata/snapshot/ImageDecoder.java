@@ -170,7 +170,10 @@ public final class ImageDecoder {
             entry.getMergedRowCount(),
             entry.getSizeBytes(),
             entry.getUpdateTimeMillis()),
-        new WriteSummary(entry.getSumBound(), entry.getLastDeletionIndex()));
+        new WriteSummary(
+            entry.getSumBound(),
+            entry.getLastDeletionIndex(),
+            List.copyOf(entry.getRetainedPredicatesList())));
   }
 
   private static VersionCounters decodeCounters(long logicalVersion, List<Long> tabletVersions) {

@@ -137,6 +137,7 @@ public final class ImageEncoder {
             .setVisibleVersion(partition.visibleVersion())
             .setSumBound(partition.writes().sumBound())
             .setLastDeletionIndex(partition.writes().lastDeletionIndex())
+            .addAllRetainedPredicates(partition.writes().retainedPredicates())
             .setRowCount(partition.statistics().loadedRowCount())
             .setMergedRowCount(partition.statistics().mergedRowCount())
             .setSizeBytes(partition.statistics().sizeBytes())

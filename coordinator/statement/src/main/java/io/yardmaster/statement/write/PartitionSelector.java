@@ -74,7 +74,7 @@ record PartitionSelector(MetadataImage image, Table table) {
                         && partition.committedVersion() > Partition.INITIAL_VERSION));
   }
 
-  private static PartitionVersion createVersion(Partition partition, long version) {
+  static PartitionVersion createVersion(Partition partition, long version) {
     return PartitionVersion.newBuilder().setPartitionId(partition.id()).setVersion(version).build();
   }
 }

@@ -124,15 +124,20 @@ public final class UpdateStatements {
     return nameParts.getLast();
   }
 
-  /** A delete predicate reads nothing, so it reports 0 affected rows, as in Doris. */
-  public StatementResult deleteRows(DeleteStatementContext statement) {
+  /** A delete predicate reports 0 affected rows, as in Doris. */
+  public StatementResult deleteRows(DeleteStatementContext statement, PredicateBudget budget) {
+    PredicateDeletion deletion = new PredicateDeletion(context, queries, loads, budget);
     TableName name = context.resolveTableName(statement.qualifiedName());
     return retryOnConflict(
-        name, (table, isRetry) -> attemptDelete(statement, name, table, isRetry));
+        name, (table, isRetry) -> attemptDelete(statement, name, table, deletion, isRetry));
   }
 
   private StatementResult attemptDelete(
-      DeleteStatementContext statement, TableName name, Table table, boolean isRetry) {
+      DeleteStatementContext statement,
+      TableName name,
+      Table table,
+      PredicateDeletion deletion,
+      boolean isRetry) {
     checkValid(
         statement.where != null,
         "DELETE needs a WHERE clause; use TRUNCATE TABLE to remove all rows");
@@ -165,13 +170,16 @@ public final class UpdateStatements {
               .selectPartitions(
                   partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
               .toList();
-      LoadRequest request =
-          SqlLoads.createRequest(table, context)
-              .setReadVersions(selector.findDeletePreconditions(partitions, isRetry))
-              .build();
-      List<Long> partitionIds = partitions.stream().map(Partition::id).toList();
-      return SqlLoads.awaitCommit(
-          loads.deleteRows(request, partitionIds, predicate.get()), request, 0, context);
+      Optional<StatementResult> result =
+          deletion.tryDeleteRows(
+              table,
+              partitions,
+              predicate.get(),
+              compiled.orElseThrow(),
+              selector.findDeletePreconditions(partitions, isRetry));
+      if (result.isPresent() || definition.getKeyModel() != KeyModel.UNIQUE) {
+        return result.orElseThrow(() -> deletion.createLimitError(table));
+      }
     }
     if (definition.getKeyModel() != KeyModel.UNIQUE) {
       throw createError(

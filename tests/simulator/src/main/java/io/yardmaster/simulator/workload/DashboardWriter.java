@@ -8,7 +8,10 @@ import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.stream.TwoPhaseCommit;
+import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.ingest.transaction.TabletPredicates;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -21,6 +24,8 @@ import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.runtime.Scheduler;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +52,13 @@ final class DashboardWriter {
 
     LoadRequest.Builder request = createRequest(table);
     if (scheduler.drawBoolean(0.1)) {
-      List<Long> partitionIds =
-          table.partitions().getEntries().stream().map(PartitionIndex.Entry::id).toList();
-      return services.loads().deleteRows(request.build(), partitionIds, drawPredicate(table));
+      DeletePredicate predicate = drawPredicate(table);
+      Map<Long, TabletPredicates> tablets = new TreeMap<>();
+      for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
+        Partition partition = services.context().metadata().getImage().getPartition(entry.id());
+        tablets.put(entry.id(), TabletPredicates.ofAllBuckets(partition, predicate));
+      }
+      return services.loads().deleteRows(request.build(), new Chunk.Deletion(predicate, tablets));
     }
 
     request.setTwoPhase(scheduler.drawBoolean(0.15));
