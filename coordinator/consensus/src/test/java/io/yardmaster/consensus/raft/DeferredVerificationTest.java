@@ -56,6 +56,20 @@ class DeferredVerificationTest extends JournalFixture {
     assertThat(leader.takeFatalError()).isInstanceOf(DamagedFileException.class);
   }
 
+  @Test
+  void stopsInsteadOfCertifyingDamagedFile() throws IOException {
+    TestMember follower = listOthers(startCluster(3)).getFirst();
+    assertNothingLost();
+    Files.write(follower.getSharedFile(), new byte[ListStateMachine.DAMAGED_FILE_BYTES]);
+
+    appendLines(50);
+
+    assertThat(follower.takeFatalError()).isInstanceOf(DamagedFileException.class);
+    assertThat(listSnapshots(follower)).isEmpty();
+    restartWithoutSharedFile(follower);
+    assertNothingLost();
+  }
+
   private void damageSharedFile(TestMember member, long fileBytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(member.getSharedFile().toFile(), "rw")) {
       file.setLength(fileBytes);

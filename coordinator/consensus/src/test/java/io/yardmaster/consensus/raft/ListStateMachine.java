@@ -9,9 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Keeps every entry as a line of text; an entry's outcome is the number of lines. */
 final class ListStateMachine implements JournalStateMachine<Integer> {
+  /** A shared file of this size fails its own checksums. */
+  static final int DAMAGED_FILE_BYTES = 13;
+
   private static final String FILE_NAME = "lines";
 
   private final List<String> lines = new ArrayList<>();
@@ -44,6 +48,13 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
         Files.createLink(directory.resolve(sharedFile.getFileName()), sharedFile);
       }
     };
+  }
+
+  @Override
+  public Optional<String> findDamage(Path file) throws IOException {
+    return isCheckedOnRead(file) && Files.size(file) == DAMAGED_FILE_BYTES
+        ? Optional.of("block checksum mismatch")
+        : Optional.empty();
   }
 
   @Override

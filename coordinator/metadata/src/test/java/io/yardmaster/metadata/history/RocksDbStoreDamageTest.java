@@ -12,7 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** The journal loads table files before it has verified them, which relies on this behavior. */
 class RocksDbStoreDamageTest {
@@ -34,6 +37,7 @@ class RocksDbStoreDamageTest {
     Path tableFile = findTableFile(checkpoint);
     byte[] intactBytes = Files.readAllBytes(tableFile);
 
+    assertThat(RocksDbStore.findDamage(tableFile)).isEmpty();
     int failureCount = 0;
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       byte[] bytes = intactBytes.clone();
@@ -49,6 +53,28 @@ class RocksDbStoreDamageTest {
     }
 
     assertThat(failureCount).isGreaterThan(TRIAL_COUNT / 4);
+  }
+
+  @Test
+  void restoresCheckpointFromAnotherFileSystem(
+      @TempDir Path directory, @TempDir(factory = SharedMemory.class) Path otherDirectory)
+      throws IOException {
+    try (RocksDbStore store = new RocksDbStore(directory)) {
+      store.putAll(entries);
+      store.saveCheckpoint(otherDirectory.resolve("checkpoint"));
+
+      store.restoreCheckpoint(otherDirectory.resolve("checkpoint"));
+
+      entries.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+    }
+  }
+
+  static final class SharedMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "checkpoint");
+    }
   }
 
   private static Path findTableFile(Path checkpoint) throws IOException {
