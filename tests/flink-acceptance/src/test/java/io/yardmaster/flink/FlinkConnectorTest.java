@@ -18,10 +18,13 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.doris.flink.cfg.DorisExecutionOptions;
 import org.apache.doris.flink.cfg.DorisOptions;
 import org.apache.doris.flink.cfg.DorisReadOptions;
 import org.apache.doris.flink.sink.DorisSink;
+import org.apache.doris.flink.sink.writer.serializer.DorisRecordSerializer;
+import org.apache.doris.flink.sink.writer.serializer.JsonDebeziumSchemaSerializer;
 import org.apache.doris.flink.sink.writer.serializer.SimpleStringSerializer;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.MapFunction;
@@ -41,6 +44,8 @@ import org.slf4j.LoggerFactory;
 class FlinkConnectorTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int WRITER_COUNT = 8;
+  private static final String EVENT_SOURCE =
+      "\"source\":{\"connector\":\"mysql\",\"db\":\"flink\",\"table\":\"cdc\"}";
 
   private static TestCluster cluster;
 
@@ -124,6 +129,69 @@ class FlinkConnectorTest {
     }
   }
 
+  @Test
+  void storesValuesOfColumnsThatCdcSinkAddsAndRenames() throws Exception {
+    CoordinatorClient client = cluster.getClient(0);
+    client.executeSql(
+        "CREATE TABLE flink.cdc (id INT, v INT) UNIQUE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 1");
+    // The only checkpoint is the final one, so one load has all rows.
+    StreamExecutionEnvironment environment =
+        createEnvironment(
+            Map.of("execution.checkpointing.interval", "1000d", "restart-strategy.type", "none"));
+    environment
+        .fromData(
+            formatInsert("{\"id\":1,\"v\":10}"),
+            formatAlter("ADD COLUMN weight INT", "id", "v", "weight"),
+            formatInsert("{\"id\":2,\"v\":20,\"weight\":7}"),
+            formatAlter("RENAME COLUMN v TO volume", "id", "volume", "weight"),
+            formatInsert("{\"id\":3,\"volume\":30,\"weight\":8}"))
+        .map(FlinkConnectorTest::delayAlter)
+        .sinkTo(
+            createSink(
+                "cdc",
+                Map.of("format", "json", "read_json_by_line", "true"),
+                JsonDebeziumSchemaSerializer.builder()
+                    .setDorisOptions(createOptions("cdc"))
+                    .setNewSchemaChange(true)
+                    .build()));
+
+    environment.execute("cdc");
+
+    assertThat(client.executeSql("SELECT id, volume, weight FROM flink.cdc ORDER BY id"))
+        .map(row -> row.values().toString())
+        .containsExactly("[1, 10, NULL]", "[2, 20, 7]", "[3, 30, 8]");
+  }
+
+  /** The sink opens its load on another thread. */
+  private static String delayAlter(String event) throws InterruptedException {
+    if (event.contains("ALTER")) {
+      Thread.sleep(1000);
+    }
+    return event;
+  }
+
+  private static String formatInsert(String row) {
+    return "{%s,\"op\":\"c\",\"after\":%s}".formatted(EVENT_SOURCE, row);
+  }
+
+  private static String formatAlter(String change, String... columnNames) {
+    String columns =
+        Stream.of(columnNames)
+            .map(name -> "{'name':'%s','typeName':'INT'}".formatted(name))
+            .collect(Collectors.joining(","));
+    String history =
+        "{'ddl':'ALTER TABLE cdc %s','tableChanges':[{'type':'ALTER','table':{'columns':[%s]}}]}"
+            .formatted(change, columns);
+    return "{%s,\"historyRecord\":\"%s\"}".formatted(EVENT_SOURCE, history.replace("'", "\\\""));
+  }
+
+  private static StreamExecutionEnvironment createEnvironment(Map<String, String> settings) {
+    Configuration configuration = Configuration.fromMap(settings);
+    configuration.setString("rest.bind-address", "127.0.0.1");
+    configuration.setString("jobmanager.bind-host", "127.0.0.1");
+    return StreamExecutionEnvironment.createLocalEnvironment(1, configuration);
+  }
+
   private static JobClient startJob(
       String table, int parallelism, RowFormatter formatter, Map<String, String> headers)
       throws Exception {
@@ -132,17 +200,13 @@ class FlinkConnectorTest {
         .executeSql(
             "CREATE TABLE flink.%s (id BIGINT) DUPLICATE KEY(id) DISTRIBUTED BY HASH(id) BUCKETS 2"
                 .formatted(table));
-    Configuration configuration =
-        Configuration.fromMap(
+    StreamExecutionEnvironment environment =
+        createEnvironment(
             Map.of(
                 "execution.checkpointing.interval", "500ms",
                 "restart-strategy.type", "fixed-delay",
                 "restart-strategy.fixed-delay.attempts", "20",
-                "restart-strategy.fixed-delay.delay", "200ms",
-                "rest.bind-address", "127.0.0.1",
-                "jobmanager.bind-host", "127.0.0.1"));
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(1, configuration);
+                "restart-strategy.fixed-delay.delay", "200ms"));
     environment
         .fromSource(
             new DataGeneratorSource<>(
@@ -150,26 +214,30 @@ class FlinkConnectorTest {
             WatermarkStrategy.noWatermarks(),
             "ids")
         .map(formatter)
-        .sinkTo(createSink(table, headers))
+        .sinkTo(createSink(table, headers, new SimpleStringSerializer()))
         .setParallelism(parallelism);
     return environment.executeAsync(table);
   }
 
-  private static DorisSink<String> createSink(String table, Map<String, String> headers) {
+  private static DorisOptions createOptions(String table) {
     String addresses =
         IntStream.range(0, 3)
             .mapToObj(index -> cluster.getClient(index).httpAddress())
             .collect(Collectors.joining(","));
+    return DorisOptions.builder()
+        .setFenodes(addresses)
+        .setTableIdentifier("flink." + table)
+        .setUsername("root")
+        .setPassword("")
+        .build();
+  }
+
+  private static DorisSink<String> createSink(
+      String table, Map<String, String> headers, DorisRecordSerializer<String> serializer) {
     Properties properties = new Properties();
     headers.forEach(properties::setProperty);
     return DorisSink.<String>builder()
-        .setDorisOptions(
-            DorisOptions.builder()
-                .setFenodes(addresses)
-                .setTableIdentifier("flink." + table)
-                .setUsername("root")
-                .setPassword("")
-                .build())
+        .setDorisOptions(createOptions(table))
         .setDorisReadOptions(DorisReadOptions.builder().build())
         .setDorisExecutionOptions(
             DorisExecutionOptions.builder()
@@ -177,7 +245,7 @@ class FlinkConnectorTest {
                 .enable2PC()
                 .setStreamLoadProp(properties)
                 .build())
-        .setSerializer(new SimpleStringSerializer())
+        .setSerializer(serializer)
         .build();
   }
 
