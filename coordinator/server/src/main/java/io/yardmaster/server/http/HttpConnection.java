@@ -223,7 +223,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (exchange.request.method().equals(HttpMethod.HEAD)) {
       response.content().clear();
     }
-    exchange.keepAlive = !draining && allowsKeepAlive && HttpUtil.isKeepAlive(exchange.request);
+    // A write with an unknown outcome could take effect after the next pipelined one.
+    boolean isOutcomeUnknown = response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
+    exchange.keepAlive =
+        !isOutcomeUnknown && !draining && allowsKeepAlive && HttpUtil.isKeepAlive(exchange.request);
     HttpUtil.setKeepAlive(
         response.headers(), exchange.request.protocolVersion(), exchange.keepAlive);
     // The next request waits for this write, so a client that reads nothing has one reply queued.

@@ -40,6 +40,7 @@ class HttpServerTest {
   void startServer() throws IOException {
     HttpRouter router = new HttpRouter();
     router.addRoute("PUT", "/count/{name}", this::countBytes);
+    router.addRoute("PUT", "/undecided", _ -> HttpReply.ofText(503, "Unknown").toFuture());
     router.addRoute(
         "GET",
         "/echo",
@@ -192,6 +193,13 @@ class HttpServerTest {
             + CLOSE);
 
     assertThat(readUntilClosed()).startsWith("HTTP/1.1").doesNotContain("healthy");
+  }
+
+  @Test
+  void runsNoPipelinedRequestAfterUnknownOutcome() throws IOException {
+    sendText("PUT /undecided HTTP/1.1\r\n\r\nGET /health HTTP/1.1\r\n" + CLOSE);
+
+    assertThat(readUntilClosed()).contains("connection: close").endsWith("Unknown");
   }
 
   @Test
