@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "No coordinator is master, so loads and queries fail."
           runbook: docs/monitoring.md#nomaster
+      - alert: YardmasterCoordinatorDisconnected
+        expr: yardmaster_cluster_status_current == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from a master."
+          runbook: docs/monitoring.md#coordinatordisconnected
       - alert: YardmasterCoordinatorRecovering
         expr: yardmaster_journal_state{state="recovering"} == 1
         for: 5m

@@ -9,6 +9,8 @@ tests:
         values: 1x59 0x140
       - series: 'yardmaster_journal_state{state="recovering"}'
         values: 0x59 1x140
+      - series: 'yardmaster_cluster_status_current'
+        values: 1x59 0x140
       - series: 'yardmaster_cluster_epoch'
         values: 1x59 2+1x140
       - series: 'yardmaster_cluster_nodes'
@@ -54,6 +56,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="YardmasterCoordinatorDown"}', value: 1}
           - {labels: '{alertname="YardmasterNoMaster"}', value: 1}
+          - {labels: '{alertname="YardmasterCoordinatorDisconnected"}', value: 1}
           - {labels: '{alertname="YardmasterCoordinatorRecovering"}', value: 1}
           - {labels: '{alertname="YardmasterFrequentElections"}', value: 1}
           - {labels: '{alertname="YardmasterNodeDead"}', value: 1}

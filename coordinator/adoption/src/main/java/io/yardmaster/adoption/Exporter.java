@@ -1,7 +1,9 @@
 package io.yardmaster.adoption;
 
+import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.adoption.manifest.ManifestWriter;
 import io.yardmaster.adoption.tier.Progress;
+import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
@@ -11,16 +13,39 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 
-/** Writes the metadata of a running cluster, at one journal index, as a manifest. */
-public record Exporter(ClusterConnection cluster, Progress progress) {
+/** Writes the metadata at one journal index as a manifest. */
+public record Exporter(Progress progress) {
+  private interface LabelSource {
+    /** Returns the next page, which is empty after the last label. */
+    List<ExportedLabel> readLabels(long databaseId, String previousLabel);
+  }
+
   /**
-   * Returns a summary. With {@code allowStale} it needs no master, and may miss the journal's last
-   * entries.
+   * Exports what a coordinator has applied, and returns a summary. With {@code allowStale} it needs
+   * no master.
    */
-  public String exportManifest(Path file, boolean allowStale) throws IOException {
+  public String exportCluster(ClusterConnection cluster, boolean allowStale, Path file)
+      throws IOException {
+    progress.printStep("Exporting the catalog");
+    MetadataImage image = cluster.fetchImage(allowStale);
+    return writeManifest(
+        image,
+        (databaseId, previousLabel) -> cluster.fetchLabels(image, databaseId, previousLabel),
+        file);
+  }
+
+  /** Exports the journal in {@code dataDirectory} unless it is outdated, and returns a summary. */
+  public String exportDisk(Path dataDirectory, StorageTier tier, Path file) throws IOException {
+    progress.printStep("Reading the journal in %s", dataDirectory);
+    try (JournalCopy copy = JournalCopy.readDisk(dataDirectory)) {
+      copy.checkEpoch(tier);
+      return writeManifest(copy.getImage(), copy::readLabels, file);
+    }
+  }
+
+  private String writeManifest(MetadataImage image, LabelSource labels, Path file)
+      throws IOException {
     try (ManifestWriter writer = new ManifestWriter(file)) {
-      progress.printStep("Exporting the catalog");
-      MetadataImage image = cluster.fetchImage(allowStale);
       if (image.nodes().isEmpty()) {
         // A scheduled backup must not replace a good manifest after the journal was lost.
         throw new YardmasterException(
@@ -31,15 +56,16 @@ public record Exporter(ClusterConnection cluster, Progress progress) {
       progress.printStep("Exporting the labels");
       long labelCount = 0;
       for (long databaseId : image.catalog().databases().keySet()) {
-        List<ExportedLabel> page = cluster.fetchLabels(image, databaseId, "");
+        List<ExportedLabel> page = labels.readLabels(databaseId, "");
         while (!page.isEmpty()) {
           writer.writeLabels(page);
           labelCount += page.size();
           progress.printUpdate("  %,d labels", labelCount);
-          page = cluster.fetchLabels(image, databaseId, page.getLast().getLabel());
+          page = labels.readLabels(databaseId, page.getLast().getLabel());
         }
       }
-      writer.commitFile();
+      progress.printStep("Reading the manifest back");
+      writer.commitFile(written -> ExportCheck.checkManifest(written, image));
       return String.format(
           Locale.ROOT,
           "Wrote %,d partitions and %,d labels to %s, as of journal_index=%d, epoch=%d and master_address=%s",

@@ -102,6 +102,21 @@ final class CutOverFixture implements AutoCloseable {
     return executeCommandLine(command + " --config " + configFile, new StringWriter());
   }
 
+  /** This process lacks the coordinator's working directory, so it needs an absolute path. */
+  ProgramResult exportDisk(Member coordinator, Path outputFile) {
+    try {
+      Path configFile =
+          Files.writeString(
+              resolveFile("export.properties"),
+              Files.readString(coordinator.configFile())
+                  + "\ndata_directory="
+                  + resolveFile(coordinator.name()));
+      return runCommandWithConfig(configFile, "export --allow-stale --output " + outputFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Runs a command that ends abruptly when it reports the step {@code stepName}. */
   ProgramResult interruptCommand(String command, String stepName) {
     StringWriter output =

@@ -351,7 +351,7 @@ class CutOverTest {
     Path outputFile = fixture.resolveFile("refused.jsonl");
 
     assertRefused(
-        fixture.runCommandWithConfig(configFile, "export --allow-stale --output " + outputFile),
+        fixture.runCommandWithConfig(configFile, "export --allow-outdated --output " + outputFile),
         "secret");
 
     assertThat(outputFile).doesNotExist();

@@ -77,8 +77,8 @@ class LostJournalTest {
             "ALTER TABLE freight.events DROP PARTITION late",
             ADD_LATE_PARTITION)
         .forEach(fixture.getClient()::executeSql);
-    loseMajorityUnderLoad(
-        () -> fixture.runCommand("export --allow-stale --output " + manifestFile).requireSuccess());
+    Member survivor = fixture.cluster.getCoordinators().getFirst();
+    loseMajorityUnderLoad(() -> fixture.exportDisk(survivor, manifestFile).requireSuccess());
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
 
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();

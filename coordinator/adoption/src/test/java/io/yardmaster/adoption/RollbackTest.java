@@ -82,11 +82,7 @@ class RollbackTest {
             .filter(member -> !member.equals(master))
             .map(fixture.cluster::getProcess)
             .toList());
-    String output =
-        fixture
-            .runCommandWithConfig(
-                master.configFile(), "export --allow-stale --output " + exportFile)
-            .requireSuccess();
+    String output = fixture.exportDisk(master, exportFile).requireSuccess();
     MemberProcess.terminateAll(List.of(fixture.cluster.getProcess(master)));
     assertThat(output).contains("master_address=" + master.address());
     return Long.parseLong(EPOCH.matcher(output).results().findFirst().orElseThrow().group(1));

@@ -17,6 +17,11 @@ public interface ClusterHealth {
   /** Returns the last status from the master; refreshed four times a second. */
   ClusterStatus getStatus();
 
+  /** Returns false if {@link #getStatus} is too old to show to an operator, or still empty. */
+  default boolean isStatusCurrent() {
+    return false;
+  }
+
   /** Returns this coordinator's own part in the journal, such as leader or follower. */
   JournalStatus getJournalStatus();
 

@@ -30,8 +30,13 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(5);
+
   private record View(
-      ClusterStatus status, LongSet deadNodeIds, List<CoordinatorStatus> liveCoordinators) {}
+      ClusterStatus status,
+      LongSet deadNodeIds,
+      List<CoordinatorStatus> liveCoordinators,
+      long expiryNanos) {}
 
   private final CoordinatorStatus ownStatus;
   private final MasterChannel channel;
@@ -69,7 +74,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             .setAlive(true)
             .setMaxFeatureLevel(FeatureLevel.HIGHEST)
             .build();
-    view = new View(ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus));
+    view =
+        new View(
+            ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus), loop.nanoTime());
   }
 
   public void start() {
@@ -89,6 +96,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   @Override
   public ClusterStatus getStatus() {
     return view.status();
+  }
+
+  @Override
+  public boolean isStatusCurrent() {
+    return loop.nanoTime() - view.expiryNanos() < 0;
   }
 
   @Override
@@ -136,7 +148,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
       }
     }
     view =
-        new View(status, new LongOpenHashSet(deadNodeIds), List.copyOf(liveCoordinators.values()));
+        new View(
+            status,
+            new LongOpenHashSet(deadNodeIds),
+            List.copyOf(liveCoordinators.values()),
+            loop.nanoTime() + MAX_STATUS_AGE.toNanos());
     if (deadNodeIds.length * 2 > status.getNodesCount()) {
       probeNode(deadNodeIds[Math.floorMod(probeCount++, deadNodeIds.length)]);
     } else {

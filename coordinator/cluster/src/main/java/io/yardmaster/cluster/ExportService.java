@@ -12,11 +12,13 @@ import io.yardmaster.common.EventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import io.yardmaster.rpc.PeerServer;
 import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -101,12 +103,14 @@ public final class ExportService {
     History history =
         metadata.stateMachine().getHistory(getExport(request.getJournalIndex()).image());
     return ExportLabelsReply.newBuilder()
-        .addAllLabels(
-            history
-                .streamLabelsAfter(request.getDatabaseId(), request.getPreviousLabel())
-                .limit(LABELS_PER_REPLY)
-                .toList())
+        .addAllLabels(readLabelPage(history, request.getDatabaseId(), request.getPreviousLabel()))
         .build();
+  }
+
+  /** Returns the next labels after {@code previousLabel}; none after the last one. */
+  public static List<ExportedLabel> readLabelPage(
+      History history, long databaseId, String previousLabel) {
+    return history.streamLabelsAfter(databaseId, previousLabel).limit(LABELS_PER_REPLY).toList();
   }
 
   private synchronized Export getExport(long journalIndex) {

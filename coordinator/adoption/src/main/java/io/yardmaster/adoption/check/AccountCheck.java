@@ -13,8 +13,12 @@ record AccountCheck(CredentialCodec codec, List<Finding> findings) {
   Accounts checkAccounts(Accounts listed) {
     Accounts accounts = listed;
     for (Account user : listed.users().values()) {
-      // Without credentials, root has the password in root_password_file.
-      if (user.getCredentialsCount() == 0 && !user.getName().equals(AccountDirectory.ROOT_USER)) {
+      if (isInitialRoot(user)) {
+        // Importing it would only remove the password that root has on the new cluster.
+        accounts = new Accounts(accounts.users().minus(user.getName()), accounts.roles());
+        continue;
+      }
+      if (user.getCredentialsCount() == 0) {
         findings.add(
             Kind.EMPTY_PASSWORD.createFinding("user '%s' would need no password", user.getName()));
       }
@@ -26,5 +30,11 @@ record AccountCheck(CredentialCodec codec, List<Finding> findings) {
                   .build());
     }
     return accounts;
+  }
+
+  private static boolean isInitialRoot(Account user) {
+    return user.getName().equals(AccountDirectory.ROOT_USER)
+        && user.getCredentialsCount() == 0
+        && user.getHost().equals(AccountDirectory.ANY_HOST);
   }
 }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import io.yardmaster.adoption.tier.ProbeResult;
 import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.common.IdRanges;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
@@ -35,16 +36,16 @@ import org.pcollections.TreePMap;
 
 /** Adds to a manifest what the journal needs to know from the nodes. */
 final class AdoptedImageBuilder {
-  // The previous coordinator may have used ids that neither the manifest nor a reached node shows.
-  private static final long OBJECT_ID_MARGIN = 1L << 32;
-  static final long TXN_ID_MARGIN = 1L << 44;
 
   private final MetadataImage manifest;
   private final TargetState target;
   private final ProbeResult probe;
+  private final long fenceEpoch;
   private final Map<Long, StorageNode.Builder> nodes = new HashMap<>();
 
-  AdoptedImageBuilder(MetadataImage manifest, TargetState target, ProbeResult probe) {
+  AdoptedImageBuilder(
+      MetadataImage manifest, TargetState target, ProbeResult probe, long fenceEpoch) {
+    this.fenceEpoch = fenceEpoch;
     this.manifest = manifest;
     this.target = target;
     this.probe = probe;
@@ -102,8 +103,9 @@ final class AdoptedImageBuilder {
         maxTxnId = Math.max(maxTxnId, txnId);
       }
     }
-    long firstId = Math.addExact(maxId, OBJECT_ID_MARGIN);
-    long firstTxnId = Math.addExact(maxTxnId, TXN_ID_MARGIN);
+    // Earlier coordinators may have used ids that neither the manifest nor a reached node shows.
+    long firstId = IdRanges.OBJECT.getFirstId(fenceEpoch, maxId);
+    long firstTxnId = IdRanges.TRANSACTION.getFirstId(fenceEpoch, maxTxnId);
     return manifest.cluster().toBuilder()
         .setEpochOffset(probe.getHighestEpochNode().getEpoch())
 

@@ -1,6 +1,7 @@
 package io.yardmaster.adoption.check;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.common.IdRanges;
 import io.yardmaster.metadata.MetadataImage;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +19,7 @@ public record AdoptionPlan(
     List<Finding> findings) {
   /** Returns the start of a range of txn_ids that neither the old nor the new journal uses. */
   public long getFirstEmptyTxnId() {
-    return image.cluster().getFirstTxnId() - AdoptedImageBuilder.TXN_ID_MARGIN / 2;
+    return image.cluster().getFirstTxnId() - IdRanges.TRANSACTION.getRangeSize() / 2;
   }
 
   public String describeContents() {

@@ -1,5 +1,7 @@
 package io.yardmaster.adoption.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,12 +13,17 @@ import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.ReplicaLister;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
+import io.yardmaster.common.IdRanges;
 import io.yardmaster.metadata.Accounts;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.statement.security.CredentialCodec;
 import java.io.IOException;
@@ -30,13 +37,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.pcollections.TreePMap;
 
 /** Runs every check of one manifest against the nodes. Use an instance once. */
 public final class AdoptionPlanner {
-  /**
-   * Columns that were added after an outdated manifest live on in rowsets, under their ids (R5).
-   */
-  private static final int RECOVERY_COLUMN_ID_MARGIN = 10_000;
 
   private final StorageTier tier;
   private final Fence fence;
@@ -58,22 +62,30 @@ public final class AdoptionPlanner {
       throws IOException {
     try (ManifestReader reader = new ManifestReader(manifestFile)) {
       tier.progress().printStep("Reading %s", manifestFile);
-      MetadataImage manifest = reader.readImage();
-      ProbeResult probe = NodeCheck.probeNodes(tier, manifest, additionalAddresses, findings);
+      MetadataImage listed = reader.readImage();
+      ProbeResult probe = NodeCheck.probeNodes(tier, listed, additionalAddresses, findings);
       checkFence(probe);
       Map<Long, List<StoredReplica>> replicas =
-          new ReplicaLister(tier, manifest).listReplicas(probe.nodes());
+          new ReplicaLister(tier, listed).listReplicas(probe.nodes());
+      MetadataImage manifest = removeInferredKeys(listed, replicas);
 
       tier.progress().printStep("Comparing the replicas with the manifest");
       Set<Long> reachedNodeIds =
           probe.nodes().stream().map(ReachedNode::id).collect(Collectors.toSet());
       TargetState target = createTarget(manifest, replicas, reachedNodeIds);
       for (ObservedPartition observed : target.partitions().values()) {
-        new VersionCheck(observed, target, reachedNodeIds, findings).checkPartition();
+        new VersionCheck(
+                observed, target, reachedNodeIds, recover ? probe.failures().size() : 0, findings)
+            .checkPartition();
+        checkReplicaCount(manifest.getPartition(observed.partition().id()), observed);
       }
+      target
+          .transactions()
+          .forEach(transaction -> checkPrecommit(manifest.catalog(), target, transaction));
+      Set<Long> committedTxnIds = target.getCommittedTxnIds();
       Maps.filterKeys(replicas, id -> !manifest.partitions().containsKey(id))
-          .forEach(this::reportUnknownPartition);
-      Catalog catalog = checkSchemas(manifest.catalog(), target);
+          .forEach((id, stored) -> reportUnknownPartition(id, stored, committedTxnIds));
+      Catalog catalog = checkSchemas(manifest.catalog(), target, fence.getEpoch(probe));
       if (findings.stream().noneMatch(finding -> finding.kind() == Kind.WRONG_SCHEMA)) {
         findings.addAll(new RoutingCheck(tier).checkPartitions(target.partitions().values()));
       }
@@ -82,11 +94,32 @@ public final class AdoptionPlanner {
       long labelCount = checkLabels(reader, target);
 
       MetadataImage image =
-          new AdoptedImageBuilder(manifest, target, probe)
+          new AdoptedImageBuilder(manifest, target, probe, fence.getEpoch(probe))
               .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
       findings.sort(Comparator.comparing(Finding::kind));
       return new AdoptionPlan(reader.readDigest(), image, target, labelCount, findings);
     }
+  }
+
+  private static MetadataImage removeInferredKeys(
+      MetadataImage listed, Map<Long, List<StoredReplica>> replicasByPartition) {
+    Catalog catalog = listed.catalog();
+    for (Partition partition : listed.partitions().values()) {
+      Table table = requireNonNull(catalog.tables().get(partition.tableId()));
+      catalog =
+          catalog.withTable(
+              SchemaCheck.removeInferredKey(
+                  table, replicasByPartition.getOrDefault(partition.id(), List.of())));
+    }
+    return new MetadataImage(
+        0,
+        listed.cluster(),
+        listed.nodes(),
+        catalog,
+        listed.accounts(),
+        listed.partitions(),
+        listed.unfinishedTransactions(),
+        TreePMap.empty());
   }
 
   private void checkFence(ProbeResult probe) {
@@ -137,13 +170,45 @@ public final class AdoptionPlanner {
     }
   }
 
-  private void reportUnknownPartition(long partitionId, List<StoredReplica> replicas) {
+  /** Repair deletes the voting replicas above the factor in the table's {@code ddl}. */
+  private void checkReplicaCount(Partition listed, ObservedPartition observed) {
+    boolean hasListedTablets = listed.layout().getBucketCount() > 0;
+    TabletLayout layout = hasListedTablets ? listed.layout() : observed.partition().layout();
+    int voterCount =
+        layout.getTablets().stream().mapToInt(tablet -> tablet.getVoters().size()).min().orElse(0);
+    // The nodes can still hold the source of a finished move.
+    if (voterCount > layout.getReplicationFactor() + (hasListedTablets ? 0 : 1)) {
+      findings.add(
+          Kind.SURPLUS_REPLICAS.createFinding(
+              "each tablet of %s has %d or more voting replicas, and those above replication_num=%d would be deleted",
+              observed, voterCount, layout.getReplicationFactor()));
+    }
+  }
+
+  private void checkPrecommit(
+      Catalog catalog, TargetState target, UnfinishedTransaction transaction) {
+    TransactionStatus status = transaction.getStatus();
+    for (ObservedPartition observed : target.listPartitions(transaction)) {
+      if (status.getState() == TransactionState.PRECOMMITTED
+          && catalog.recycleBin().containsKey(observed.partition().id())) {
+        findings.add(
+            Kind.RESTORED_PARTITION.createFinding(
+                "%s is dropped or temporary in the manifest, and the rows of the pre-committed txn_id=%d with label=%s would be purged with it. If you accept this, abort that load before its sender resumes",
+                observed, status.getTxnId(), status.getFirstLabel()));
+      }
+    }
+  }
+
+  private void reportUnknownPartition(
+      long partitionId, List<StoredReplica> replicas, Set<Long> committedTxnIds) {
     ReplicaInfo newest =
         Collections.max(
             Lists.transform(replicas, StoredReplica::info),
             Comparator.comparingLong(ReplicaInfo::getMaxVersion));
     Kind kind =
         newest.getMaxVersion() > Partition.INITIAL_VERSION
+                || StoredReplica.collectStagedTxnIds(replicas.stream()).stream()
+                    .anyMatch(committedTxnIds::contains)
             ? Kind.UNKNOWN_PARTITION
             : Kind.UNLISTED_REPLICA;
     findings.add(
@@ -152,14 +217,19 @@ public final class AdoptionPlanner {
             partitionId, newest.getTableId(), replicas.size(), newest.getMaxVersion()));
   }
 
-  private Catalog checkSchemas(Catalog listedCatalog, TargetState target) {
+  private Catalog checkSchemas(Catalog listedCatalog, TargetState target, long fenceEpoch) {
     Map<Long, List<ObservedPartition>> partitionsByTable =
         target.partitions().values().stream()
             .collect(Collectors.groupingBy(observed -> observed.table().id()));
     Catalog catalog = listedCatalog;
     for (Table listed : listedCatalog.tables().values()) {
       TableDefinition definition = listed.definition();
-      int nextColumnId = definition.getNextColumnId() + (recover ? RECOVERY_COLUMN_ID_MARGIN : 0);
+      // Columns that were added after an outdated manifest live on in rowsets, by id (R5).
+      int nextColumnId =
+          recover
+              ? Math.toIntExact(
+                  IdRanges.COLUMN.getFirstId(fenceEpoch, definition.getNextColumnId()))
+              : definition.getNextColumnId();
       Table table =
           listed.withDefinition(definition.toBuilder().setNextColumnId(nextColumnId).build());
       catalog =

@@ -25,6 +25,7 @@ public record Finding(Kind kind, String message) {
     DROPPED_PARTITION(Severity.RISK),
     RESTORED_PARTITION(Severity.RISK),
     TOO_FEW_REPLICAS(Severity.RISK),
+    SURPLUS_REPLICAS(Severity.RISK),
     AMBIGUOUS_TRANSACTION(Severity.RISK),
     UNSAMPLED_NODE(Severity.RISK),
     EMPTY_PASSWORD(Severity.RISK),

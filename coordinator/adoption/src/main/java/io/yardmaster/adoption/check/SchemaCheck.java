@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.check;
 
+import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.engine.type.Types;
@@ -8,13 +9,39 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Schema;
+import io.yardmaster.statement.support.Tables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Compares the definition of one table with the schemas of its replicas. */
 record SchemaCheck(Table table, List<ObservedPartition> partitions, List<Finding> findings) {
+
+  /**
+   * Returns {@code table} without key columns if its {@code replicas} have none. Earlier releases
+   * exported such a table with a statement from which CREATE TABLE infers some.
+   */
+  static Table removeInferredKey(Table table, List<StoredReplica> replicas) {
+    boolean hasNoKey =
+        table.definition().getKeyModel() == KeyModel.DUPLICATE
+            && replicas.stream()
+                .map(StoredReplica::info)
+                .anyMatch(info -> info.hasSchema() && info.getSchema().getKeyColumnCount() == 0);
+    return hasNoKey
+        ? table.withDefinition(table.definition().toBuilder().setKeyColumnCount(0).build())
+        : table;
+  }
+
+  /** Describes everything of {@code table} that an adoption compares with its replicas. */
+  static String describeTable(Table table) {
+    return describeKeys(table.toStorageSchema())
+        + " "
+        + Lists.transform(
+            Tables.getVisibleColumns(table.definition()),
+            column -> describeColumn(column.getColumn()));
+  }
 
   /** Returns the table with the nodes' form of each column that DDL cannot describe exactly. */
   Table checkTable() {

@@ -2,7 +2,6 @@ package io.yardmaster.adoption.check;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.adoption.check.Finding.Kind;
-import io.yardmaster.adoption.check.TargetState.VersionSource;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -37,10 +36,7 @@ final class StagedTransactionCheck {
         .forEach(
             transaction ->
                 checkUnfinished(transaction.getStatus(), target.listPartitions(transaction)));
-    target.versions().values().stream()
-        .flatMap(versions -> versions.values().stream())
-        .map(VersionSource::txnId)
-        .forEach(unlistedTransactions::remove);
+    target.getCommittedTxnIds().forEach(unlistedTransactions::remove);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The state that an adoption is to establish: the manifest's, or the one that recovery derived.
@@ -56,6 +57,14 @@ public record TargetState(
 
   public Map<Long, VersionSource> getVersions(ObservedCounter counter) {
     return versions.getOrDefault(counter.storagePartitionId(), Map.of());
+  }
+
+  /** Returns the transactions that have a version above the manifest's visible ones. */
+  Set<Long> getCommittedTxnIds() {
+    return versions.values().stream()
+        .flatMap(sources -> sources.values().stream())
+        .map(VersionSource::txnId)
+        .collect(Collectors.toSet());
   }
 
   public List<ExportedLabel> removeLostLabels(List<ExportedLabel> labels) {

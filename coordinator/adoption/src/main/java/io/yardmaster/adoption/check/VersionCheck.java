@@ -10,11 +10,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 
-/** Checks that the nodes hold exactly the versions of one partition that an adoption expects. */
+/**
+ * Checks that the nodes hold exactly the versions of one partition that an adoption expects.
+ *
+ * @param unreachedDestinationCount the unreached nodes to which replicas may have moved since the
+ *     manifest was written
+ */
 record VersionCheck(
     ObservedPartition observed,
     TargetState target,
     Set<Long> reachedNodeIds,
+    int unreachedDestinationCount,
     List<Finding> findings) {
 
   void checkPartition() {
@@ -36,6 +42,8 @@ record VersionCheck(
     boolean mayBeOutdated =
         partition.committedVersion() == Partition.INITIAL_VERSION
             ? layout.hasMajority(bucket, slot -> !reachedNodeIds.contains(layout.getNodeId(slot)))
+                || (unreachedDestinationCount > layout.getReplicationFactor() / 2
+                    && observed.mayHaveMajority(bucket, _ -> false))
             : observed.mayHaveMajority(bucket, _ -> false);
     if (mayBeOutdated) {
       findings.add(

@@ -3,8 +3,11 @@ package io.yardmaster.adoption.command;
 import io.yardmaster.adoption.ClusterConnection;
 import io.yardmaster.adoption.Exporter;
 import io.yardmaster.adoption.tier.Progress;
+import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.cli.ConfigOption;
 import io.yardmaster.cli.Subcommand;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.common.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine;
@@ -32,14 +35,29 @@ public final class ExportCommand implements Subcommand {
   @Option(
       names = "--allow-stale",
       description =
-          "Exports this coordinator's own copy, which needs no master and may lack the latest changes.")
+          "Exports the journal in data_directory, which needs no running coordinator and may lack the latest changes. Fails if the storage nodes know a later master.")
   boolean allowStale;
+
+  @Option(
+      names = "--allow-outdated",
+      description =
+          "Exports what the running coordinator has applied, however old. After a restart without a master, that is its last snapshot.")
+  boolean allowOutdated;
 
   @Override
   public Integer call() throws IOException {
-    try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
-      Exporter exporter = new Exporter(cluster, new Progress(command.commandLine().getErr()));
-      command.commandLine().getOut().println(exporter.exportManifest(outputFile, allowStale));
+    Settings settings = config.loadSettings();
+    try (ClusterConnection cluster = new ClusterConnection(settings)) {
+      Progress progress = new Progress(command.commandLine().getErr());
+      Exporter exporter = new Exporter(progress);
+      String summary =
+          allowStale && !allowOutdated
+              ? exporter.exportDisk(
+                  settings.get(CoordinatorSettings.DATA_DIRECTORY),
+                  new StorageTier(cluster.getStorageClient(), progress),
+                  outputFile)
+              : exporter.exportCluster(cluster, allowOutdated, outputFile);
+      command.commandLine().getOut().println(summary);
     }
     return CommandLine.ExitCode.OK;
   }

@@ -19,6 +19,7 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.statement.definition.ColumnTypes;
+import io.yardmaster.statement.definition.DefinitionOrigin;
 import io.yardmaster.statement.definition.PartitionDecoder;
 import io.yardmaster.statement.definition.TableDecoder;
 import io.yardmaster.statement.support.TableName;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Decodes the SQL in a manifest with the same code as CREATE TABLE and ADD PARTITION. */
+/** Decodes the SQL in a manifest, without the rules that apply only to new definitions. */
 final class DdlDecoder {
   private static final int MAX_NEXT_COLUMN_ID = 1 << 30;
 
@@ -45,11 +46,10 @@ final class DdlDecoder {
         "The ddl of table id=%d is no CREATE TABLE statement with columns",
         line.id());
     SqlParser.CreateTableStatementContext create = statement.createTableStatement();
-    String name = Syntax.decodeName(create.name).getLast();
+    String name = TableName.checkNewName(Syntax.decodeName(create.name).getLast());
     TableDefinition definition =
-        TableDecoder.decodeTable(
-                new TableName(String.valueOf(line.databaseId()), name), create.tableDefinition())
-            .getDefinition();
+        TableDecoder.decodeStoredTable(
+            new TableName(String.valueOf(line.databaseId()), name), create.tableDefinition());
     DynamicPartitioning.validate(definition);
     return new Table(
         line.id(),
@@ -72,7 +72,10 @@ final class DdlDecoder {
             : decodeValues(table, line.values()).toBuilder();
     if (kind == Partitioning.Kind.RANGE) {
       // Lines have no order, so LESS THAN starts below all keys and not at a preceding partition.
-      if (!partition.hasLowerBound()) {
+      // Doris prints the partition for NULL as the empty range at the minimum.
+      if (!partition.hasLowerBound()
+          || (startsAtMinimum(table, partition.build())
+              && !PartitionKeys.isBelowUpperBound(partition.getLowerBound(), partition.build()))) {
         partition.setLowerBound(PartitionKey.getDefaultInstance());
       }
       checkValid(
@@ -86,6 +89,10 @@ final class DdlDecoder {
         .build();
   }
 
+  static boolean startsAtMinimum(TableDefinition table, PartitionDefinition partition) {
+    return PartitionDecoder.isMinimum(partition.getLowerBound(), Tables.getPartitionColumns(table));
+  }
+
   private PartitionDefinition decodeValues(TableDefinition table, String values) {
     List<SqlParser.TableChangeContext> changes =
         parseStatement("ALTER TABLE t ADD PARTITION p VALUES " + values)
@@ -93,13 +100,13 @@ final class DdlDecoder {
             .alterTableStatement()
             .tableChange();
     checkValid(changes.size() == 1, "values='%s' describes more than one partition", values);
-    return new PartitionDecoder(table)
+    return new PartitionDecoder(table, DefinitionOrigin.STORED)
         .decodeAddition((SqlParser.AddPartitionsContext) changes.getFirst())
         .getFirst();
   }
 
   private SqlParser.StandaloneStatementContext parseStatement(String sql) {
-    return parser.parse(SqlText.tokenize(sql), SqlParser::standaloneStatement);
+    return parser.parse(SqlText.tokenizeStored(sql), SqlParser::standaloneStatement);
   }
 
   /** Replaces the column ids that CREATE TABLE would assign with those that the nodes know. */
@@ -141,7 +148,9 @@ final class DdlDecoder {
                   column.getDefaultCurrentTimestamp(),
                   "added_times names column '%s', whose default is not the current time",
                   name);
-              column.getColumnBuilder().setDefaultValue(ColumnTypes.parseLiteral(time, column));
+              column
+                  .getColumnBuilder()
+                  .setDefaultValue(ColumnTypes.parseLiteral(time, column, DefinitionOrigin.STORED));
             });
     return table.build();
   }

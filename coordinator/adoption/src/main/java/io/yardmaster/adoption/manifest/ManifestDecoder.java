@@ -37,6 +37,7 @@ import io.yardmaster.metadata.VersionCounters;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -108,6 +109,9 @@ final class ManifestDecoder {
   }
 
   MetadataImage toImage() {
+    if (!cluster.getCutOverFinal()) {
+      partitions.replaceAll((_, partition) -> removeMinimumBound(partition));
+    }
     PSortedMap<Long, UnfinishedTransaction> unfinished = transactions.commitTransactions();
     return new MetadataImage(
         0,
@@ -118,6 +122,34 @@ final class ManifestDecoder {
         TreePMap.from(partitions),
         unfinished,
         TreePMap.empty());
+  }
+
+  /**
+   * In version 1, a lower bound at the types' minimums may be Doris's spelling of no bound. It is a
+   * real one if another partition has the keys below it.
+   */
+  private Partition removeMinimumBound(Partition partition) {
+    Table table = getReferenced(catalog.tables(), "table_id", partition.tableId());
+    PartitionDefinition listed = partition.definition();
+    if (!DdlDecoder.startsAtMinimum(table.definition(), listed)) {
+      return partition;
+    }
+    PartitionDefinition unbounded =
+        listed.toBuilder().setLowerBound(PartitionKey.getDefaultInstance()).build();
+    PartitionDefinition lowerKeys =
+        unbounded.toBuilder().setUpperBound(listed.getLowerBound()).build();
+    if (!table.partitions().listOverlapping(lowerKeys).isEmpty()) {
+      return partition;
+    }
+    if (!catalog.recycleBin().containsKey(partition.id())) {
+      PartitionIndex index =
+          table
+              .partitions()
+              .minus(new PartitionIndex.Entry(partition.id(), listed))
+              .plus(new PartitionIndex.Entry(partition.id(), unbounded));
+      catalog = catalog.withTable(table.withPartitions(index));
+    }
+    return partition.withDefinition(unbounded);
   }
 
   private void addNode(NodeLine line) {

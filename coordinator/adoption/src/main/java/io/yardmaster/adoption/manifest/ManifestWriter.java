@@ -4,6 +4,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.yardmaster.adoption.manifest.ManifestLine.EndLine;
 import io.yardmaster.adoption.manifest.ManifestLine.LabelLine;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import java.io.BufferedOutputStream;
@@ -59,11 +60,27 @@ public final class ManifestWriter implements Closeable {
     }
   }
 
-  /** Ends the manifest and replaces the file with it. */
-  public void commitFile() throws IOException {
+  /** Checks a complete manifest, and throws {@link YardmasterException} if it is unusable. */
+  public interface Verifier {
+    void verifyFile(Path file) throws IOException;
+  }
+
+  /** Ends the manifest, and replaces the file with it if {@code verifier} accepts it. */
+  public void commitFile(Verifier verifier) throws IOException {
     writeLine(new EndLine());
     output.flush();
     channel.force(true);
+    try {
+      verifier.verifyFile(temporaryFile);
+    } catch (YardmasterException e) {
+      Path rejectedFile = file.resolveSibling(file.getFileName() + ".rejected");
+      Files.move(temporaryFile, rejectedFile, StandardCopyOption.ATOMIC_MOVE);
+      throw new YardmasterException(
+          e.getCode(),
+          "An adoption would refuse this export, so it is in %s, and %s is unchanged. %s"
+              .formatted(rejectedFile, file, e.getMessage()),
+          e);
+    }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     try (FileChannel directory = FileChannel.open(temporaryFile.resolveSibling("."))) {
       directory.force(true);

@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.tier;
 
+import io.yardmaster.common.Epochs;
 import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.NodeInfo;
 import io.yardmaster.protocol.Request;
@@ -16,22 +17,24 @@ import java.util.List;
  * @param coordinatorAddresses the RPC addresses of the new coordinators
  */
 public record Fence(List<String> coordinatorAddresses) {
-  private static final long EPOCH_STEP = 1L << 32;
 
   /** Returns whether {@code node} is fenced for these coordinators. */
   public boolean isInEffect(NodeInfo node) {
-    return node.getEpoch() % EPOCH_STEP == 0
+    return node.getEpoch() % Epochs.FENCE_STEP == 0
         && coordinatorAddresses.contains(node.getMasterAddress());
+  }
+
+  /** Returns the epoch of the fence that is in effect, or else that of the next one. */
+  public long getEpoch(ProbeResult probe) {
+    NodeInfo highest = probe.getHighestEpochNode();
+    return isInEffect(highest) ? highest.getEpoch() : Epochs.getNextFenceEpoch(highest.getEpoch());
   }
 
   /** Fences the nodes that {@code probe} reached, and returns the epoch. */
   public long fenceNodes(StorageTier tier, ProbeResult probe) {
     NodeInfo highest = probe.getHighestEpochNode();
     boolean isRepeated = isInEffect(highest);
-    long epoch =
-        isRepeated
-            ? highest.getEpoch()
-            : Math.multiplyExact(highest.getEpoch() / EPOCH_STEP + 2, EPOCH_STEP);
+    long epoch = getEpoch(probe);
     String masterAddress =
         isRepeated ? highest.getMasterAddress() : coordinatorAddresses.getFirst();
     tier.mapNodes(

@@ -3,6 +3,7 @@ package io.yardmaster.adoption.manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
@@ -43,7 +44,7 @@ class ManifestReaderTest {
     try (ManifestWriter writer = new ManifestWriter(file)) {
       writer.writeImage(image);
       writer.writeLabels(labels);
-      writer.commitFile();
+      writer.commitFile(written -> ExportCheck.checkManifest(written, image));
     }
 
     assertThat(readManifest(Files.readString(file))).isEqualTo(image);
@@ -51,6 +52,23 @@ class ManifestReaderTest {
     assertThat(image.getPartition(30).committedVersion()).isEqualTo(42);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void unreadableExportKeepsThePreviousFile() throws IOException {
+    MetadataImage image = readManifest(example);
+    Path file = Files.writeString(directory.resolve("export.jsonl"), "previous");
+
+    try (ManifestWriter writer = new ManifestWriter(file)) {
+      writer.writeImage(image);
+      writer.writeLabels(List.of(labels.getFirst().toBuilder().setTxnId(900).build()));
+      assertThatThrownBy(
+              () -> writer.commitFile(written -> ExportCheck.checkManifest(written, image)))
+          .hasMessageContaining("not below next_txn_id=900");
+    }
+
+    assertThat(file).hasContent("previous");
+    assertThat(directory.resolve("export.jsonl.rejected")).exists();
   }
 
   @Test

@@ -13,15 +13,19 @@ import java.util.stream.Stream;
 /** The state of the whole cluster, as this coordinator last heard it from the master. */
 record ClusterGauges(ClusterContext cluster) {
   void registerGauges() {
+    addGauge(
+        "status.current",
+        "1 if this coordinator has a recent status from the master; otherwise the gauges that need it are NaN",
+        () -> cluster.health().isStatusCurrent() ? 1 : 0);
     addGauge("epoch", "Epoch of the current master", () -> getImage().epoch());
     addGauge("nodes", "Registered storage nodes", () -> getImage().nodes().size());
-    addGauge(
+    addStatusGauge(
         "nodes.alive", "Storage nodes that answer heartbeats", () -> streamLiveNodes().count());
-    addGauge(
+    addStatusGauge(
         "highest.rowsets",
         "Highest rowset_count of any replica",
         () -> streamLiveNodes().mapToInt(NodeStatus::getHighestRowsetCount).max().orElse(0));
-    addGauge(
+    addStatusGauge(
         "highest.disk.usage.ratio",
         "Used share of the fullest storage node's disk",
         () ->
@@ -31,7 +35,7 @@ record ClusterGauges(ClusterContext cluster) {
                     node -> 1 - (double) node.getDiskAvailableBytes() / node.getDiskTotalBytes())
                 .max()
                 .orElse(0));
-    addGauge(
+    addStatusGauge(
         "oldest.unpublished.seconds",
         "Age of the oldest committed transaction that is not visible",
         this::computeOldestUnpublishedSeconds);
@@ -39,13 +43,14 @@ record ClusterGauges(ClusterContext cluster) {
         "journaled.precommit.bytes",
         "Rows of pre-committed loads that the journal holds",
         () -> getImage().cluster().getJournaledPrecommitBytes());
-    addGauge(
+    addStatusGauge(
         "repair.pending.tablets",
         "Tablets that wait for a check or are being repaired",
         () -> getRepair().getPendingTabletCount());
-    addGauge(
+    addStatusGauge(
         "repair.running.clones", "Clones in progress", () -> getRepair().getRunningCloneCount());
-    addGauge("alerts", "Conditions that need an operator", () -> getRepair().getAlertsCount());
+    addStatusGauge(
+        "alerts", "Conditions that need an operator", () -> getRepair().getAlertsCount());
   }
 
   private double computeOldestUnpublishedSeconds() {
@@ -67,6 +72,14 @@ record ClusterGauges(ClusterContext cluster) {
 
   private Stream<NodeStatus> streamLiveNodes() {
     return cluster.health().getStatus().getNodesList().stream().filter(NodeStatus::getAlive);
+  }
+
+  /** Adds a gauge that is NaN without the master, so that unknown never reads as healthy. */
+  private void addStatusGauge(String name, String description, Supplier<Number> value) {
+    addGauge(
+        name,
+        description,
+        () -> cluster.health().isStatusCurrent() ? value.get().doubleValue() : Double.NaN);
   }
 
   private void addGauge(String name, String description, Supplier<Number> value) {

@@ -67,7 +67,9 @@ public record MonitoringRoutes(
             "total_backend_num",
             cluster.metadata().getImage().nodes().size(),
             "online_backend_num",
-            health.getStatus().getNodesList().stream().filter(NodeStatus::getAlive).count()));
+            health.isStatusCurrent()
+                ? health.getStatus().getNodesList().stream().filter(NodeStatus::getAlive).count()
+                : 0));
   }
 
   /** A read barrier proves that a master exists and that this coordinator has caught up with it. */

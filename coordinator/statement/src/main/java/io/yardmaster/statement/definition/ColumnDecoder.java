@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnDecoder {
   private ColumnDecoder() {}
 
-  static ColumnDefinition decodeColumn(ColumnDefinitionContext syntax) {
+  static ColumnDefinition decodeColumn(ColumnDefinitionContext syntax, DefinitionOrigin origin) {
     Aggregation aggregation = decodeAggregation(syntax.aggregation);
     ColumnDefinition.Builder column = ColumnTypes.decodeType(syntax.columnType());
     if (aggregation == Aggregation.SUM) {
@@ -48,7 +48,7 @@ final class ColumnDecoder {
       }
     }
     if (defaultClause != null) {
-      applyDefault(defaultClause, column); // Last, because NOT NULL may follow it.
+      applyDefault(defaultClause, column, origin); // Last, because NOT NULL may follow it.
     }
     return column.build();
   }
@@ -64,7 +64,7 @@ final class ColumnDecoder {
   }
 
   private static void applyDefault(
-      DefaultAttributeContext clause, ColumnDefinition.Builder column) {
+      DefaultAttributeContext clause, ColumnDefinition.Builder column, DefinitionOrigin origin) {
     DataType type = column.getColumn().getType();
     if (clause.currentTime() != null) {
       boolean isDate = decodeKeyword(clause.currentTime().name).equals("current_date");
@@ -78,11 +78,11 @@ final class ColumnDecoder {
       return;
     }
     String text = Clauses.decodeConstant(clause.constantValue());
-    Literal literal = ColumnTypes.parseLiteral(text, column);
+    Literal literal = ColumnTypes.parseLiteral(text, column, origin);
     if (text != null) {
       checkValid(
           column.getColumn().getAggregation() != Aggregation.SUM
-              || literal.equals(ColumnTypes.parseLiteral("0", column)),
+              || literal.equals(ColumnTypes.parseLiteral("0", column, origin)),
           "The default of SUM column '%s' must be 0 or NULL, not %s",
           column.getName(),
           text);

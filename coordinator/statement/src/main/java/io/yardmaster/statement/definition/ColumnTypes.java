@@ -118,7 +118,8 @@ public final class ColumnTypes {
   }
 
   /** Converts the text of a default or a partition bound; null is NULL. */
-  public static Literal parseLiteral(@Nullable String text, ColumnDefinitionOrBuilder column) {
+  public static Literal parseLiteral(
+      @Nullable String text, ColumnDefinitionOrBuilder column, DefinitionOrigin origin) {
     DataType type = column.getColumn().getType();
     if (text == null) {
       checkValid(
@@ -127,7 +128,10 @@ public final class ColumnTypes {
           column.getName());
       return Literal.getDefaultInstance();
     }
-    Object value = ColumnValues.parseText(text, column);
+    Object value =
+        origin == DefinitionOrigin.STORED
+            ? TextCodec.parseExact(text, type)
+            : ColumnValues.parseText(text, column);
     checkValid(
         value != null
             && (column.getMaxLength() == 0 || text.getBytes(UTF_8).length <= column.getMaxLength()),

@@ -159,7 +159,7 @@ public final class DefinitionEditor {
   }
 
   private void addColumn(ColumnDefinitionContext syntax, int index) {
-    ColumnDefinition column = ColumnDecoder.decodeColumn(syntax);
+    ColumnDefinition column = ColumnDecoder.decodeColumn(syntax, DefinitionOrigin.NEW);
     if (syntax.key != null || index < table.getKeyColumnCount()) {
       throw createUnsupportedError("Adding key column '%s'".formatted(column.getName()));
     }
@@ -224,7 +224,9 @@ public final class DefinitionEditor {
   }
 
   private void modifyColumn(ColumnDefinitionContext syntax) {
-    ColumnDefinition.Builder modified = ColumnDecoder.decodeColumn(syntax).toBuilder();
+    // The statement must repeat the stored default.
+    ColumnDefinition.Builder modified =
+        ColumnDecoder.decodeColumn(syntax, DefinitionOrigin.STORED).toBuilder();
     int index = getVisibleColumnIndex(modified.getName());
     ColumnDefinition current = table.getColumns(index);
     modified.getColumnBuilder().setColumnId(current.getColumn().getColumnId());

@@ -37,7 +37,9 @@ final class IndexClauses {
   }
 
   private static IndexDefinitionContext parseIndex(String clause, SqlTextParser parser) {
-    return parser.parse(SqlText.tokenize(clause), SqlParser::standaloneIndex).indexDefinition();
+    return parser
+        .parse(SqlText.tokenizeStored(clause), SqlParser::standaloneIndex)
+        .indexDefinition();
   }
 
   private static String formatIndex(

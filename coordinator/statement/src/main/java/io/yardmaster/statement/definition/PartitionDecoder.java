@@ -32,6 +32,7 @@ import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,22 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionDecoder {
   static final int MAX_PARTITIONS_PER_STATEMENT = 4_096;
 
+  /** With {@code false}, a lower bound at the types' minimums excludes NULL like any other. */
+  static final String INCLUDES_NULL = "includes_null";
+
+  static final String BUCKETS = "buckets";
+
   private final TableDefinition table;
+  private final DefinitionOrigin origin;
   private final List<ColumnDefinition> columns;
 
   public PartitionDecoder(TableDefinition table) {
+    this(table, DefinitionOrigin.NEW);
+  }
+
+  /** A {@code STORED} lower bound is decoded as it is written, even if it {@link #isMinimum}. */
+  public PartitionDecoder(TableDefinition table, DefinitionOrigin origin) {
+    this.origin = origin;
     this.table = table;
     this.columns = Tables.getPartitionColumns(table);
   }
@@ -61,7 +74,9 @@ public final class PartitionDecoder {
     return decodeElement(syntax.partitionDefinition(), syntax.partitionSeries()).stream()
         .map(
             partition ->
-                partition.toBuilder().setBucketCount(distribution.getBucketCount()).build())
+                partition.getBucketCount() > 0
+                    ? partition
+                    : partition.toBuilder().setBucketCount(distribution.getBucketCount()).build())
         .toList();
   }
 
@@ -87,8 +102,7 @@ public final class PartitionDecoder {
   }
 
   private PartitionDefinition decodePartition(PartitionDefinitionContext syntax) {
-    TableProperties.checkPartitionProperties(
-        Clauses.decodePropertyList(syntax.propertyList()), table);
+    Map<String, String> properties = Clauses.decodePropertyList(syntax.propertyList());
     PartitionDefinition.Builder partition =
         PartitionDefinition.newBuilder()
             .setName(TableName.checkNewName(decodeIdentifier(syntax.identifier())));
@@ -96,23 +110,31 @@ public final class PartitionDecoder {
     syntax.partitionValue().forEach(value -> partition.addListKeys(decodeListKey(List.of(value))));
     if (syntax.lower != null) {
       PartitionKey lowerBound = decodeKey(syntax.lower.partitionValue());
-      partition.setLowerBound(
-          isMinimum(lowerBound) ? PartitionKey.getDefaultInstance() : lowerBound);
+      boolean includesNull =
+          isMinimum(lowerBound, columns)
+              && Clauses.removeFlag(properties, INCLUDES_NULL, origin == DefinitionOrigin.NEW);
+      partition.setLowerBound(includesNull ? PartitionKey.getDefaultInstance() : lowerBound);
     }
     if (syntax.upper != null && syntax.upper.partitionValue(0).constantValue() != null) {
       partition.setUpperBound(decodeKey(syntax.upper.partitionValue()));
     }
+    String bucketCount = properties.remove(BUCKETS);
+    if (bucketCount != null) {
+      partition.setBucketCount(TableDecoder.parseBucketCount(bucketCount));
+    }
+    TableProperties.checkPartitionProperties(properties, table);
     return partition.build();
   }
 
   /** Doris prints a missing lower bound as the types' minimums, and routes NULL to that range. */
-  private boolean isMinimum(PartitionKey key) {
-    return IntStream.range(0, key.getValuesCount())
-        .allMatch(
-            index ->
-                key.getValues(index).hasIntegerValue()
-                    && key.getValues(index).getIntegerValue()
-                        == Types.getMinLong(columns.get(index).getColumn().getType()));
+  public static boolean isMinimum(PartitionKey key, List<ColumnDefinition> columns) {
+    return key.getValuesCount() > 0
+        && IntStream.range(0, key.getValuesCount())
+            .allMatch(
+                index ->
+                    key.getValues(index).hasIntegerValue()
+                        && key.getValues(index).getIntegerValue()
+                            == Types.getMinLong(columns.get(index).getColumn().getType()));
   }
 
   private PartitionKey decodeListKey(List<PartitionValueContext> values) {
@@ -136,7 +158,8 @@ public final class PartitionDecoder {
       if (constant == null) {
         throw createUnsupportedError("MAXVALUE anywhere but first in an upper bound");
       }
-      key.addValues(ColumnTypes.parseLiteral(Clauses.decodeConstant(constant), columns.get(index)));
+      key.addValues(
+          ColumnTypes.parseLiteral(Clauses.decodeConstant(constant), columns.get(index), origin));
     }
     return key.build();
   }

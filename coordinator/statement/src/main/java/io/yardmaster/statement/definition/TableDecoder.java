@@ -4,14 +4,15 @@ import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
-import static io.yardmaster.sql.Syntax.decodeInt;
 import static io.yardmaster.sql.Syntax.decodeString;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.type.Values;
@@ -58,6 +59,30 @@ public final class TableDecoder {
 
   /** Decodes a statement that lists its columns. */
   public static Command.CreateTable decodeTable(TableName name, TableDefinitionContext syntax) {
+    return decodeTable(name, syntax, decodeColumns(syntax, DefinitionOrigin.NEW));
+  }
+
+  /** Decodes every clause but the columns, which are given. */
+  public static Command.CreateTable decodeTable(
+      TableName name, TableDefinitionContext syntax, List<ColumnDefinition> columns) {
+    TableDefinition definition = decodeDefinition(name, syntax, columns, DefinitionOrigin.NEW);
+    return createCommand(
+        name,
+        definition,
+        syntax.partitionClause() == null
+            ? List.of()
+            : new PartitionDecoder(definition)
+                .decodeElements(syntax.partitionClause().partitionElement()));
+  }
+
+  /** Decodes the statement that describes an existing table, without its partitions. */
+  public static TableDefinition decodeStoredTable(TableName name, TableDefinitionContext syntax) {
+    return decodeDefinition(
+        name, syntax, decodeColumns(syntax, DefinitionOrigin.STORED), DefinitionOrigin.STORED);
+  }
+
+  private static List<ColumnDefinition> decodeColumns(
+      TableDefinitionContext syntax, DefinitionOrigin origin) {
     List<ColumnDefinition> columns = new ArrayList<>();
     for (TableElementContext element : syntax.tableElement()) {
       if (element.keyConstraint() != null) {
@@ -66,15 +91,17 @@ public final class TableDecoder {
             "%s is not supported in the column list; write UNIQUE KEY(...) after it",
             getSourceText(element));
       } else if (element.columnDefinition() != null) {
-        columns.add(ColumnDecoder.decodeColumn(element.columnDefinition()));
+        columns.add(ColumnDecoder.decodeColumn(element.columnDefinition(), origin));
       }
     }
-    return decodeTable(name, syntax, columns);
+    return columns;
   }
 
-  /** Decodes every clause but the columns, which are given. */
-  public static Command.CreateTable decodeTable(
-      TableName name, TableDefinitionContext syntax, List<ColumnDefinition> columns) {
+  private static TableDefinition decodeDefinition(
+      TableName name,
+      TableDefinitionContext syntax,
+      List<ColumnDefinition> columns,
+      DefinitionOrigin origin) {
     checkValid(!columns.isEmpty(), "Table '%s' needs at least one column", name);
     if (syntax.engine != null && !decodeIdentifier(syntax.engine).equalsIgnoreCase("olap")) {
       throw createUnsupportedError("ENGINE=" + decodeIdentifier(syntax.engine));
@@ -83,7 +110,13 @@ public final class TableDecoder {
         TableDefinition.newBuilder().setComment(Clauses.decodeComment(syntax.commentClause()));
     columns.forEach(
         column -> DefinitionEditor.insertColumn(table, table.getColumnsCount(), column));
+    Map<String, String> properties = Clauses.decodeProperties(syntax.propertiesClause());
     applyKey(syntax.keyClause(), table);
+    if (syntax.keyClause() == null
+        && table.getKeyModel() == KeyModel.DUPLICATE
+        && Boolean.parseBoolean(properties.get(TableProperties.WITHOUT_KEYS))) {
+      table.setKeyColumnCount(0);
+    }
     for (int index = 0; index < columns.size(); index++) {
       DefinitionEditor.checkKeyModel(table, index);
     }
@@ -95,16 +128,8 @@ public final class TableDecoder {
     if (table.getKeyModel() == KeyModel.UNIQUE) {
       addDeleteMarker(table);
     }
-    applyProperties(Clauses.decodeProperties(syntax.propertiesClause()), table);
-
-    TableDefinition definition = table.build();
-    return createCommand(
-        name,
-        definition,
-        syntax.partitionClause() == null
-            ? List.of()
-            : new PartitionDecoder(definition)
-                .decodeElements(syntax.partitionClause().partitionElement()));
+    applyProperties(properties, table, origin);
+    return table.build();
   }
 
   /** Returns the command of {@code CREATE TABLE name LIKE template}. */
@@ -128,16 +153,21 @@ public final class TableDecoder {
     int bucketCount =
         clause == null || clause.INTEGER_LITERAL() == null
             ? DEFAULT_BUCKET_COUNT
-            : decodeInt(clause.INTEGER_LITERAL().getSymbol());
-    checkValid(
-        bucketCount >= 1 && bucketCount <= MAX_BUCKET_COUNT,
-        "Invalid BUCKETS %d: expected 1 to %d",
-        bucketCount,
-        MAX_BUCKET_COUNT);
+            : parseBucketCount(clause.INTEGER_LITERAL().getText());
     return Distribution.newBuilder()
         .addAllColumnIds(resolveRoutingColumns("Distribution", names, table))
         .setBucketCount(bucketCount)
         .build();
+  }
+
+  static int parseBucketCount(String text) {
+    int bucketCount = requireNonNullElse(Ints.tryParse(text), 0);
+    checkValid(
+        bucketCount >= 1 && bucketCount <= MAX_BUCKET_COUNT,
+        "Invalid BUCKETS %s: expected 1 to %d",
+        text,
+        MAX_BUCKET_COUNT);
+    return bucketCount;
   }
 
   private static Command.CreateTable createCommand(
@@ -273,7 +303,7 @@ public final class TableDecoder {
   }
 
   private static void applyProperties(
-      Map<String, String> properties, TableDefinition.Builder table) {
+      Map<String, String> properties, TableDefinition.Builder table, DefinitionOrigin origin) {
     table.setReplicationFactor(
         TableProperties.removeReplicationFactor(
             properties,
@@ -307,6 +337,9 @@ public final class TableDecoder {
           "Sequence column '%s' must be an integer, DATE or DATETIME value column of a UNIQUE KEY table",
           sequenceName);
       table.setSequenceColumnId(column.getColumnId());
+    }
+    if (origin == DefinitionOrigin.STORED) {
+      TableProperties.removeDynamicReplicationFactor(properties);
     }
     TableProperties.checkStorable(properties, table.getReplicationFactor());
     table.putAllProperties(properties);

@@ -54,11 +54,7 @@ public final class TablePrinter {
     return lines
         .add(
             TableProperties.getPrintedProperties(definition).entrySet().stream()
-                .map(
-                    property ->
-                        doubleQuoteString(property.getKey())
-                            + " = "
-                            + doubleQuoteString(property.getValue()))
+                .map(property -> formatProperty(property.getKey(), property.getValue()))
                 .collect(joining(",\n", "PROPERTIES (\n", "\n);")))
         .toString();
   }
@@ -137,8 +133,26 @@ public final class TablePrinter {
                     "PARTITION "
                         + quoteIdentifier(entry.name())
                         + " VALUES "
-                        + formatPartitionValues(entry.definition(), columns))
+                        + formatPartitionValues(entry.definition(), columns)
+                        + formatPartitionProperties(entry.definition(), table.definition()))
             .collect(joining(",\n", "\n(", ")"));
+  }
+
+  private static String formatPartitionProperties(
+      PartitionDefinition partition, TableDefinition table) {
+    StringJoiner properties = new StringJoiner(", ", " (", ")").setEmptyValue("");
+    int bucketCount = partition.getBucketCount();
+    if (bucketCount > 0 && bucketCount != table.getDistribution().getBucketCount()) {
+      properties.add(formatProperty(PartitionDecoder.BUCKETS, String.valueOf(bucketCount)));
+    }
+    if (PartitionDecoder.isMinimum(partition.getLowerBound(), Tables.getPartitionColumns(table))) {
+      properties.add(formatProperty(PartitionDecoder.INCLUDES_NULL, "false"));
+    }
+    return properties.toString();
+  }
+
+  private static String formatProperty(String name, String value) {
+    return doubleQuoteString(name) + " = " + doubleQuoteString(value);
   }
 
   private static String formatKey(PartitionKey key, List<ColumnDefinition> columns) {

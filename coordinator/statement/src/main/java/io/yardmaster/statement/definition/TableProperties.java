@@ -8,6 +8,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Tables;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The PROPERTIES clause of a table. */
 final class TableProperties {
   static final String REPLICATION_ALLOCATION = "replication_allocation";
+  static final String WITHOUT_KEYS = "enable_duplicate_without_keys_by_default";
   static final String SEQUENCE_COLUMN = "function_column.sequence_col";
   static final String SEQUENCE_TYPE = "function_column.sequence_type";
 
@@ -39,7 +41,7 @@ final class TableProperties {
           "compression",
           "deprecated_variant_enable_flatten_nested",
           "disable_auto_compaction",
-          "enable_duplicate_without_keys_by_default",
+          WITHOUT_KEYS,
           "enable_mow_light_delete",
           "enable_single_replica_compaction",
           "enable_unique_key_merge_on_write",
@@ -143,10 +145,18 @@ final class TableProperties {
               }
             });
     properties.putAll(new TreeMap<>(table.getPropertiesMap()));
-    // These repeat the table's factor. Release 0.1.0 also stored other values, and ignored them.
+    if (table.getKeyColumnCount() == 0
+        && !Types.isFloatingPoint(table.getColumns(0).getColumn().getType())) {
+      properties.put(WITHOUT_KEYS, "true"); // Otherwise CREATE TABLE would infer a key.
+    }
+    removeDynamicReplicationFactor(properties);
+    return properties;
+  }
+
+  /** These repeat the table's factor. Release 0.1.0 also stored other values, and ignored them. */
+  static void removeDynamicReplicationFactor(Map<String, String> properties) {
     properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_NUM);
     properties.remove(DYNAMIC_PARTITION_PREFIX + REPLICATION_ALLOCATION);
-    return properties;
   }
 
   private static boolean isIgnored(Map.Entry<String, String> property) {

@@ -36,6 +36,8 @@ class TableDefinitionTest {
         "(a INT, b TEXT, INDEX i (b) USING INVERTED COMMENT 'c') PROPERTIES ('compression' = 'zstd')",
         "(a INT, b CHAR(3)) PARTITION BY LIST (a, b) (PARTITION p VALUES IN ((1, 'x\"'), (NULL, '')))",
         "(a DATE, b INT) PARTITION BY RANGE (a, b) (PARTITION p VALUES LESS THAN ('2024-01-01', 5), PARTITION q VALUES [('2024-02-01'), (MAXVALUE)))",
+        "(a TINYINT) PARTITION BY RANGE (a) (FROM (-128) TO (0) INTERVAL 64)",
+        "(a INT) PARTITION BY RANGE (a) (PARTITION p VALUES [(0), (1)) ('buckets' = '8'))",
         "(a DATETIME NOT NULL) AUTO PARTITION BY RANGE (date_trunc(a, 'HOUR')) ()"
       })
   void printsAStatementThatRecreatesTheTable(String definition) {
