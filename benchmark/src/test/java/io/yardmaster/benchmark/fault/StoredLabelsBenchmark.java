@@ -164,13 +164,14 @@ record StoredLabelsBenchmark(LocalCluster cluster, long labelCount) {
   private static void rewriteSnapshot(
       SnapshotDirectory snapshot, MetadataImage image, RocksDbStore store) throws IOException {
     SnapshotMeta meta = snapshot.verifyFiles();
+    var identity = snapshot.readIdentity();
     Path directory = snapshot.directory();
     Directories.deleteTree(directory);
     SnapshotFiles.writeSnapshot(snapshot.createStateDirectory(), image, store);
     LocalSnapshotMetaTable fileTable = new LocalSnapshotMetaTable(new RaftOptions());
     fileTable.setMeta(meta);
     snapshot
-        .sealFiles(meta, snapshot)
+        .sealVerifiedFiles(meta, identity, snapshot, _ -> {})
         .forEach(name -> fileTable.addFile(name, LocalFileMeta.getDefaultInstance()));
     checkState(
         fileTable.saveToFile(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString()));

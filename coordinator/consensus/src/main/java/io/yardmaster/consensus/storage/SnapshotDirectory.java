@@ -50,6 +50,22 @@ public record SnapshotDirectory(Path directory) {
       SnapshotDirectory previous,
       JournalStateMachine<?> stateMachine)
       throws IOException {
+    return sealVerifiedFiles(meta, identity, previous, path -> verifyContent(path, stateMachine));
+  }
+
+  /** Throws if the content of a file is damaged. */
+  @FunctionalInterface
+  public interface FileVerifier {
+    void verifyFile(Path file) throws IOException;
+  }
+
+  /** Like {@link #sealFiles}, with {@code verifier} checking each new file. */
+  public Set<String> sealVerifiedFiles(
+      SnapshotMeta meta,
+      Optional<JournalIdentity> identity,
+      SnapshotDirectory previous,
+      FileVerifier verifier)
+      throws IOException {
     Map<String, Integer> previousChecksums = previous.readChecksumsIfIntact();
     SnapshotManifest.Builder builder =
         SnapshotManifest.newBuilder().setSnapshotMeta(meta.toByteString());
@@ -63,7 +79,7 @@ public record SnapshotDirectory(Path directory) {
             builder.putChecksums(name, previousChecksum);
           } else {
             builder.putChecksums(name, computeChecksum(path));
-            verifyContent(path, stateMachine);
+            verifier.verifyFile(path);
           }
         }
       }
