@@ -52,8 +52,8 @@ final class StatementRecorder {
     boolean isSlow = duration.compareTo(slowThreshold) >= 0;
     diagnostics.recordStatement(context, rowCount, failure, isSlow);
     boolean isAudited = auditsQueries || context.isWrite() || error == ErrorCode.ACCESS_DENIED;
-    // A password cannot be located reliably in text that does not parse.
-    if (error == ErrorCode.SYNTAX_ERROR || !(isSlow || isAudited)) {
+    // A password cannot be located reliably in text that does not parse. A write has been parsed.
+    if ((error == ErrorCode.SYNTAX_ERROR && !context.isWrite()) || !(isSlow || isAudited)) {
       return;
     }
     AuditLog.StatementEvent event =

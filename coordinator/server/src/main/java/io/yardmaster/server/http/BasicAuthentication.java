@@ -2,8 +2,10 @@ package io.yardmaster.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.statement.security.AuditLog;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.Identity;
 import java.io.IOException;
@@ -39,11 +41,28 @@ public record BasicAuthentication(Authenticator authenticator) {
                 authenticator.authenticate(
                     credentials.get(0), credentials.get(1), call.remoteAddress().getAddress()));
         call.authenticationListener().run();
-        return route.handleCall(call, identity).exceptionally(BasicAuthentication::describeFailure);
+        return runRoute(route, call, identity);
       } catch (YardmasterException e) {
         return describeFailure(e).toFuture();
       }
     };
+  }
+
+  private static CompletionStage<HttpReply> runRoute(
+      AuthenticatedRoute route, HttpCall call, Identity identity) throws IOException {
+    try {
+      return route.handleCall(call, identity).exceptionally(e -> reportFailure(e, identity));
+    } catch (YardmasterException e) {
+      return reportFailure(e, identity).toFuture();
+    }
+  }
+
+  private static HttpReply reportFailure(Throwable thrown, Identity identity) {
+    YardmasterException failure = YardmasterException.from(thrown);
+    if (failure.getCode() == ErrorCode.ACCESS_DENIED) {
+      AuditLog.recordDeniedRequest(identity, failure.getMessage());
+    }
+    return describeFailure(failure);
   }
 
   private static List<String> decodeCredentials(String header) {

@@ -46,7 +46,9 @@ public final class AlterTableStatement {
 
   public void applyChanges(SqlTextParser parser) {
     if (!statement.tableChange().isEmpty()) {
-      statement.tableChange().forEach(this::applyTableChange);
+      // New partitions and names are decoded first, so that a malformed one changes nothing.
+      List<Runnable> changes = statement.tableChange().stream().map(this::decodeChange).toList();
+      changes.forEach(Runnable::run);
       return;
     }
     DefinitionEditor editor =
@@ -88,33 +90,45 @@ public final class AlterTableStatement {
     }
   }
 
-  private void applyTableChange(TableChangeContext change) {
-    switch (change) {
-      case AddPartitionsContext add -> addPartitions(add);
+  private Runnable decodeChange(TableChangeContext change) {
+    return switch (change) {
+      case AddPartitionsContext add -> {
+        List<PartitionDefinition> partitions =
+            new PartitionDecoder(table.definition()).decodeAddition(add);
+        yield () -> addPartitions(add, partitions);
+      }
       case DropPartitionContext drop ->
-          Errors.ignoreErrorsIf(
-              drop.ifExists() != null, () -> dropPartition(drop), ErrorCode.PARTITION_NOT_FOUND);
-      case RenamePartitionContext rename ->
-          renamePartition(decodeIdentifier(rename.name), decodeIdentifier(rename.newName));
+          () ->
+              Errors.ignoreErrorsIf(
+                  drop.ifExists() != null,
+                  () -> dropPartition(drop),
+                  ErrorCode.PARTITION_NOT_FOUND);
+      case RenamePartitionContext rename -> {
+        String newName = TableName.checkNewName(decodeIdentifier(rename.newName));
+        yield () -> renamePartition(decodeIdentifier(rename.name), newName);
+      }
       case SqlParser.DropTemporaryPartitionContext drop ->
-          Errors.ignoreErrorsIf(
-              drop.ifExists() != null,
-              () -> getTemporaryPartitions().dropPartition(drop),
-              ErrorCode.PARTITION_NOT_FOUND);
+          () ->
+              Errors.ignoreErrorsIf(
+                  drop.ifExists() != null,
+                  () -> getTemporaryPartitions().dropPartition(drop),
+                  ErrorCode.PARTITION_NOT_FOUND);
       case SqlParser.ReplacePartitionsContext replace ->
-          getTemporaryPartitions().replacePartitions(replace);
-      case RenameTableContext rename -> renameTable(decodeIdentifier(rename.identifier()));
-      case ToggleIndexesContext _ -> {} // Dumps have it, and there is no secondary index.
-      default -> replaceTable((ReplaceTableContext) change);
-    }
+          () -> getTemporaryPartitions().replacePartitions(replace);
+      case RenameTableContext rename -> {
+        String newName = TableName.checkNewName(decodeIdentifier(rename.identifier()));
+        yield () -> renameTable(newName);
+      }
+      case ToggleIndexesContext _ -> () -> {}; // Dumps have it, and there is no secondary index.
+      default -> () -> replaceTable((ReplaceTableContext) change);
+    };
   }
 
-  private void addPartitions(AddPartitionsContext change) {
+  private void addPartitions(AddPartitionsContext change, List<PartitionDefinition> definitions) {
     List<PartitionDefinition> partitions =
-        new PartitionDecoder(table.definition()).decodeAddition(change);
-    if (change.temporary != null) {
-      partitions = getTemporaryPartitions().definePartitions(partitions);
-    }
+        change.temporary == null
+            ? definitions
+            : getTemporaryPartitions().definePartitions(definitions);
     boolean ifNotExists =
         change.partitionDefinition() != null && change.partitionDefinition().ifNotExists() != null;
     try {
@@ -165,7 +179,7 @@ public final class AlterTableStatement {
                 Command.RenamePartition.newBuilder()
                     .setTableId(table.id())
                     .setName(partitionName)
-                    .setNewName(TableName.checkNewName(newName))));
+                    .setNewName(newName)));
   }
 
   private void renameTable(String newName) {
@@ -173,9 +187,7 @@ public final class AlterTableStatement {
     context.executeCommand(
         Command.newBuilder()
             .setRenameTable(
-                Command.RenameTable.newBuilder()
-                    .setTableId(table.id())
-                    .setNewName(TableName.checkNewName(newName))));
+                Command.RenameTable.newBuilder().setTableId(table.id()).setNewName(newName)));
   }
 
   private void replaceTable(ReplaceTableContext change) {

@@ -45,6 +45,12 @@ public final class AuditLog {
     auditLogger.info("{}", createEntry("login", identity, outcome));
   }
 
+  /** {@code reason} names the missing privilege and its object. */
+  public static void recordDeniedRequest(Identity identity, String reason) {
+    auditLogger.info(
+        "{}", createEntry("request", identity, ErrorCode.ACCESS_DENIED.name()).put("text", reason));
+  }
+
   public static void recordStatement(StatementEvent event) {
     auditLogger.info("{}", event.toJson());
   }

@@ -217,6 +217,7 @@ public final class Authenticator {
     private void checkThrottle() {
       if (throttle.isThrottled(identity)) {
         failureCounter.increment();
+        AuditLog.recordLogin(identity, ErrorCode.LOGIN_THROTTLED.name());
         throw createError(
             ErrorCode.LOGIN_THROTTLED,
             "Access denied for user %s: too many failed logins; retry in a few seconds",

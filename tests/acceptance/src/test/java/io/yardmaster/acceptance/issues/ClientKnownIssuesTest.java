@@ -6,7 +6,6 @@ import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehav
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
@@ -15,13 +14,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -150,31 +147,6 @@ class ClientKnownIssuesTest {
     assertThat(copy.executeSql("SHOW TABLES")).contains("sequenced");
 
     assertCorrectBehavior(() -> assertThat(restore.exitCode()).as(restore.output()).isZero());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-14: a statement that ends in a syntax error purges a partition unaudited",
-      withExceptions = KnownIssueError.class)
-  void auditsPartlyAppliedAlteration() {
-    database.executeSql(
-        "CREATE TABLE ledger (k INT) PARTITION BY RANGE(k) (PARTITION $db VALUES LESS THAN (10))"
-            + ONE_BUCKET,
-        "INSERT INTO ledger VALUES (1)");
-    database.trySql(
-        "ALTER TABLE ledger DROP PARTITION $db FORCE, ADD PARTITION p2 VALUES LESS THAN (20) DISTRIBUTED BY HASH(k) BUCKETS 99999999999");
-    boolean isPurged = database.executeSql("SELECT * FROM ledger").isEmpty();
-    database.executeSql("DROP TABLE $db.ledger");
-    Path logFile = TestCluster.getShared().getCluster().getCoordinators().getFirst().logFile();
-    Polling.requireWithin(
-        TIMEOUT,
-        "the audit entry of the next statement",
-        () -> contentOf(logFile.toFile(), ISO_8859_1).contains("DROP TABLE " + database.name()));
-    boolean isAudited =
-        contentOf(logFile.toFile(), ISO_8859_1).contains("DROP PARTITION " + database.name());
-
-    assertCorrectBehavior(
-        () -> assertThat(isPurged && !isAudited).as("purged without an audit entry").isFalse());
   }
 
   @Test
