@@ -47,7 +47,7 @@ record SumRangeRule(Table table, WriteSchema schema, double unreadBound) impleme
             toDecimal(previous == null ? null : previous.get(index))
                 .add(toDecimal(rows.getColumn(column.index()).getObject(row)));
         if (!ranges.get(index).contains(sum)) {
-          throw createRangeError(column, key, sum);
+          throw createRangeError(column, key);
         }
         sums.add(sum);
       }
@@ -78,16 +78,15 @@ record SumRangeRule(Table table, WriteSchema schema, double unreadBound) impleme
         column.getMinValue().multiply(fraction), column.getMaxValue().multiply(fraction));
   }
 
-  private YardmasterException createRangeError(
-      SumColumn column, List<@Nullable Object> key, BigDecimal sum) {
+  /** It omits the sum, from which a sender without SELECT_PRIV could compute the stored value. */
+  private YardmasterException createRangeError(SumColumn column, List<@Nullable Object> key) {
     ColumnDefinition definition = table.getColumn(column.column().getColumnId());
     return new YardmasterException(
         ErrorCode.INVALID_DATA,
-        "Key %s: SUM column %s would reach %s, which %s"
+        "Key %s: SUM column %s would reach a value that %s"
             .formatted(
                 key,
                 definition.getName(),
-                sum.toPlainString(),
                 unreadBound == 0
                     ? "is outside its range of %s to %s"
                         .formatted(column.getMinValue(), column.getMaxValue())

@@ -102,8 +102,14 @@ final class TransactionRoutes {
   private static void checkLoadPrivilege(
       Identity identity, MetadataImage image, Database database, TransactionStatus status) {
     Table table = image.catalog().tables().get(status.getTableId());
-    identity.checkPrivilege(
-        image, Privilege.LOAD_PRIV, database.name(), table == null ? Identity.ALL : table.name());
+    String tableName = table == null ? Identity.ALL : table.name();
+    if (!identity.canSee(image, database.name(), tableName)) {
+      throw new YardmasterException(
+          ErrorCode.ACCESS_DENIED,
+          "Access denied for user %s: needs LOAD_PRIV on the table of this load in %s"
+              .formatted(identity, database.name()));
+    }
+    identity.checkPrivilege(image, Privilege.LOAD_PRIV, database.name(), tableName);
   }
 
   private static CompletableFuture<HttpReply> refuseCall(String message) {

@@ -6,6 +6,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.base.Enums;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -30,6 +31,7 @@ import io.yardmaster.statement.security.CredentialCodec;
 import io.yardmaster.statement.security.HostPatterns;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
@@ -174,7 +176,16 @@ public final class AccountStatements {
           .forEach(this::checkGrantable);
     }
     Account user = name == null ? accounts.getUser(ownName) : getUser(name);
-    replaceAccount(user, user.toBuilder().clearCredentials().putAllCredentials(encoder.get()));
+    Map<String, ByteString> credentials = encoder.get();
+    // For root, no stored password means that of the file.
+    checkValid(
+        !credentials.isEmpty()
+            || !user.getName().equals(AccountDirectory.ROOT_USER)
+            || context.getCluster().settings().get(SecuritySettings.ROOT_PASSWORD_FILE).isEmpty(),
+        "root cannot have an empty password while %s is set",
+        SecuritySettings.ROOT_PASSWORD_FILE.name());
+    replaceAccount(user, user.toBuilder().clearCredentials().putAllCredentials(credentials));
+    Uninterruptibles.sleepUninterruptibly(Authenticator.MAX_HTTP_STALENESS);
   }
 
   private void changePrivileges(ChangePrivilegesContext statement) {
@@ -251,9 +262,23 @@ public final class AccountStatements {
   /** Requires every privilege that {@code account} has within the scope of {@code revoked}. */
   private void checkRevocable(Account account, Grant revoked) {
     listGrants(account).stream()
-        .filter(grant -> Identity.coversName(revoked.getDatabase(), grant.getDatabase()))
-        .filter(grant -> Identity.coversName(revoked.getTable(), grant.getTable()))
+        .flatMap(grant -> findIntersection(grant, revoked).stream())
         .forEach(this::checkGrantable);
+  }
+
+  /** Returns the part of {@code grant} that applies within the scope of {@code other}. */
+  private static Optional<Grant> findIntersection(Grant grant, Grant other) {
+    if (coversScope(other, grant)) {
+      return Optional.of(grant);
+    }
+    return coversScope(grant, other) && !grant.getPrivilege().equals(Privilege.NODE_PRIV.name())
+        ? Optional.of(other.toBuilder().setPrivilege(grant.getPrivilege()).build())
+        : Optional.empty();
+  }
+
+  private static boolean coversScope(Grant outer, Grant inner) {
+    return Identity.coversName(outer.getDatabase(), inner.getDatabase())
+        && Identity.coversName(outer.getTable(), inner.getTable());
   }
 
   private void checkGrantable(Grant grant) {

@@ -38,8 +38,11 @@ public final class Authenticator {
   private static final int MAX_CACHED_CREDENTIALS = 10_000;
   private static final int MAX_QUEUED_HASH_CHECKS = 256;
 
-  /** HTTP authenticates every request, so it takes a read barrier at most this often. */
-  private static final Duration MAX_HTTP_STALENESS = Duration.ofSeconds(1);
+  /**
+   * HTTP authenticates every request, so it takes a read barrier at most this often. A change of
+   * password waits as long before it returns.
+   */
+  public static final Duration MAX_HTTP_STALENESS = Duration.ofSeconds(1);
 
   /** Without a master, the local accounts apply after this time, so that operators can log in. */
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
@@ -114,10 +117,10 @@ public final class Authenticator {
       String user, String password, InetAddress address) {
     Long barrierNanos = lastBarrierNanos;
     if (barrierNanos != null && ticker.read() - barrierNanos < MAX_HTTP_STALENESS.toNanos()) {
-      Login login = new Login(localImage.get(), user, address);
+      Login login = new Login(localImage.get(), user, address, /* isCurrent= */ true);
       // A mismatch takes the barrier below, since the account may have changed a moment ago.
       if (!throttle.isThrottled(login.identity) && login.matchesVerifier(password)) {
-        return CompletableFuture.completedFuture(login.identity);
+        return CompletableFuture.completedFuture(login.finishAttempt(true));
       }
     }
     return beginLogin(user, address).thenCompose(login -> login.verifyPassword(password));
@@ -140,7 +143,7 @@ public final class Authenticator {
               .exceptionally(_ -> false)
               .completeOnTimeout(false, BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
-    return barrier.thenApply(_ -> new Login(localImage.get(), user, address));
+    return barrier.thenApply(isCurrent -> new Login(localImage.get(), user, address, isCurrent));
   }
 
   /** One attempt to log in. */
@@ -150,17 +153,18 @@ public final class Authenticator {
     private final Map<String, ByteString> credentials;
     private final Map<ScrambleScheme, byte[]> verifiers;
 
-    private Login(MetadataImage image, String user, InetAddress address) {
-      identity =
-          Identity.of(
-              image,
-              Ascii.truncate(user, MAX_USER_NAME_LENGTH, "..."),
-              InetAddresses.toAddrString(address));
+    private Login(MetadataImage image, String user, InetAddress address, boolean isCurrent) {
       Optional<Account> account =
           AccountDirectory.of(image)
               .findUser(user)
               .filter(candidate -> HostPatterns.matchesAddress(candidate.getHost(), address));
       Map<String, ByteString> stored = account.map(Account::getCredentialsMap).orElse(Map.of());
+      Identity named =
+          Identity.of(
+              image,
+              Ascii.truncate(user, MAX_USER_NAME_LENGTH, "..."),
+              InetAddresses.toAddrString(address));
+      identity = isCurrent ? named : named.withRequiredCredentials(stored);
       boolean isRoot = user.equals(AccountDirectory.ROOT_USER);
       credentials = isRoot && stored.isEmpty() ? initialRootCredentials : stored;
       admitted =
@@ -227,9 +231,10 @@ public final class Authenticator {
 
     private Identity finishAttempt(boolean passwordMatches) {
       if (admitted && passwordMatches) {
+        throttle.recordSuccess(identity);
         return identity;
       }
-      throttle.recordFailure(identity);
+      throttle.recordFailure(identity, admitted);
       failureCounter.increment();
       AuditLog.recordLogin(identity, ErrorCode.AUTHENTICATION_FAILED.name());
       throw createError(ErrorCode.AUTHENTICATION_FAILED, "Access denied for user %s", identity);

@@ -2,12 +2,15 @@ package io.yardmaster.statement.security;
 
 import static io.yardmaster.statement.support.Errors.createError;
 
+import com.google.protobuf.ByteString;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.Grant;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated user. Each check reads the grants from the given image, so GRANT, REVOKE and
@@ -15,10 +18,20 @@ import java.util.List;
  *
  * @param host the client's IP address
  * @param accountId distinguishes the account from others that had or will have its name
+ * @param requiredCredentials null unless the password was checked against accounts that may have
+ *     been outdated. Then the identity is valid only while the account has these credentials.
  */
-public record Identity(String user, String host, long accountId) {
+public record Identity(
+    String user,
+    String host,
+    long accountId,
+    @Nullable Map<String, ByteString> requiredCredentials) {
   /** In place of a database or table name: all of them. */
   public static final String ALL = "";
+
+  public Identity(String user, String host, long accountId) {
+    this(user, host, accountId, null);
+  }
 
   /** Returns the identity of the account that has the name {@code user} in {@code image}. */
   public static Identity of(MetadataImage image, String user, String host) {
@@ -26,17 +39,24 @@ public record Identity(String user, String host, long accountId) {
         user, host, AccountDirectory.of(image).findUser(user).map(Account::getId).orElse(0L));
   }
 
+  Identity withRequiredCredentials(Map<String, ByteString> credentials) {
+    return new Identity(user, host, accountId, credentials);
+  }
+
   public boolean hasSameAccount(Identity other) {
     return user.equals(other.user) && accountId == other.accountId;
   }
 
-  /** Throws {@code ACCESS_DENIED} if the account has been dropped. */
+  /** Throws {@code ACCESS_DENIED} if the account is dropped or lacks the required credentials. */
   public void checkAccountExists(MetadataImage image) {
     if (!hasAccount(image)) {
       throw createError(
           ErrorCode.ACCESS_DENIED,
-          "Access denied for user %s: the account was dropped after this connection logged in",
-          this);
+          "Access denied for user %s: %s",
+          this,
+          requiredCredentials == null
+              ? "the account was dropped after this connection logged in"
+              : "this connection logged in without a master, and the account or its password has changed; log in again");
     }
   }
 
@@ -110,6 +130,10 @@ public record Identity(String user, String host, long accountId) {
     return AccountDirectory.of(image)
         .findUser(user)
         .filter(account -> account.getId() == accountId)
+        .filter(
+            account ->
+                requiredCredentials == null
+                    || requiredCredentials.equals(account.getCredentialsMap()))
         .isPresent();
   }
 

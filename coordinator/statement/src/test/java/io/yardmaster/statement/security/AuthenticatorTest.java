@@ -92,6 +92,50 @@ class AuthenticatorTest {
         .hasMessageContaining("root_password_file is required");
   }
 
+  @Test
+  void acceptsCorrectPasswordBesideFailuresOfUnknownUsers() {
+    storeUser("%", codec);
+    for (int attempt = 0; attempt < 2 * LoginThrottle.ADDRESS_BURST; attempt++) {
+      assertThat(canLogIn("unknown" + attempt, "guess", REMOTE)).isFalse();
+    }
+
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+  }
+
+  @Test
+  void throttlesSprayingExceptForUsersThatHaveLoggedInFromTheAddress() {
+    storeUser("%", codec);
+    storeAccount(getLoader().toBuilder().setName("newcomer").build());
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+    for (int attempt = 0; attempt < LoginThrottle.ADDRESS_BURST; attempt++) {
+      storeAccount(getLoader().toBuilder().setName("user" + attempt).build());
+      assertThat(canLogIn("user" + attempt, "guess", REMOTE)).isFalse();
+    }
+
+    assertThat(canLogIn("newcomer", "secret", REMOTE)).isFalse();
+    assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+  }
+
+  @Test
+  void endsLoginWithoutBarrierOnceItsPasswordTurnsOutReplaced() {
+    storeUser("%", codec);
+    Identity confirmed = authenticator.authenticate("loader", "secret", REMOTE).join();
+    barrier =
+        CompletableFuture.failedFuture(new YardmasterException(ErrorCode.UNAVAILABLE, "No master"));
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    Identity unconfirmed = authenticator.authenticate("loader", "secret", REMOTE).join();
+    unconfirmed.checkAccountExists(image);
+
+    storeAccount(
+        getLoader().toBuilder()
+            .putAllCredentials(codec.encodePassword("rotated", EnumSet.allOf(ScrambleScheme.class)))
+            .build());
+
+    confirmed.checkAccountExists(image);
+    assertThatThrownBy(() -> unconfirmed.checkAccountExists(image))
+        .hasMessageContaining("password");
+  }
+
   private void storeUser(String host, CredentialCodec encoder) {
     Account user =
         Account.newBuilder()
@@ -100,6 +144,14 @@ class AuthenticatorTest {
             .putAllCredentials(
                 encoder.encodePassword("secret", EnumSet.allOf(ScrambleScheme.class)))
             .build();
+    storeAccount(user);
+  }
+
+  private Account getLoader() {
+    return AccountDirectory.of(image).getUser("loader");
+  }
+
+  private void storeAccount(Account user) {
     image =
         new MetadataImage(
             1,

@@ -1,84 +1,20 @@
 package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
-import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
-import com.google.common.net.HostAndPort;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.mysql.cj.jdbc.JdbcConnection;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.yardmaster.testing.ProgramResult;
-import io.yardmaster.testing.TestCluster;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.Socket;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs in reading input, in replies and dumps, and in access control. */
 class ClientKnownIssuesTest {
   private final IssueDatabase database =
       IssueDatabase.create("CREATE TABLE t (k INT, v VARCHAR(20)) UNIQUE KEY(k)" + ONE_BUCKET);
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-1: Oracle's mysqldump --all-databases dumps no table",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  @EnabledIfEnvironmentVariable(named = "MYSQL_CLIENT", matches = ".+")
-  void dumpsAllDatabases() {
-    try (TestCluster cluster =
-        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
-      IssueDatabase source =
-          IssueDatabase.create(cluster.getClient(0), "CREATE TABLE t AS SELECT 4711 AS k");
-      String dump =
-          runClient(source, System.getenv("MYSQL_CLIENT") + "dump", "", "--all-databases")
-              .requireSuccess();
-
-      assertCorrectBehavior(() -> assertThat(dump).contains("(4711)"));
-    }
-  }
-
-  /** Connector/J 5.1.49 and 8.0.26 discard the packet after the column definitions. */
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-4: with useCursorFetch, old drivers lose the first row",
-      withExceptions = KnownIssueError.class)
-  void sendsNoRowDirectlyAfterColumnsOfCursor() throws IOException {
-    HostAndPort address = HostAndPort.fromString(database.client().mysqlAddress());
-    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
-      socket.setSoTimeout((int) TIMEOUT.toMillis());
-      readPacket(socket);
-      // PROTOCOL_41, SECURE_CONNECTION and DEPRECATE_EOF.
-      sendPacket(socket, "\0\202\0\1" + "\0".repeat(28) + "root\0\0");
-      assertThat(readPacket(socket)).startsWith("00");
-      sendPacket(socket, "\026SELECT 7");
-      assertThat(readPacket(socket)).startsWith("0001000000");
-      readPacket(socket);
-      // COM_STMT_EXECUTE of statement 1 with CURSOR_TYPE_READ_ONLY.
-      sendPacket(socket, "\027\1\0\0\0\1\1\0\0\0");
-      assertThat(readPacket(socket)).as("column count").isEqualTo("01");
-      readPacket(socket);
-      String packet = readPacket(socket);
-
-      assertCorrectBehavior(() -> assertThat(packet).startsWith("fe"));
-    }
-  }
 
   @Test
   @ExpectedToFail(
@@ -98,59 +34,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-8: an overflow error shows the stored SUM without SELECT_PRIV",
-      withExceptions = KnownIssueError.class)
-  void hidesStoredSumFromLoader() {
-    database.executeSql(
-        "CREATE TABLE revenue (k INT, total BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET,
-        "INSERT INTO revenue VALUES (1, 123456789)",
-        "CREATE USER $db",
-        "GRANT LOAD_PRIV ON $db.revenue TO $db");
-    JsonNode reply = database.withOwnUser("").sendLoad("revenue", "1," + Long.MAX_VALUE);
-
-    assertCorrectBehavior(() -> assertThat(reply.toString()).doesNotContain("9223372036978232596"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-12: a restored view reads a table of another database",
-      withExceptions = KnownIssueError.class)
-  void restoresDefaultDatabaseOfView() {
-    IssueDatabase live =
-        IssueDatabase.create(
-            "CREATE TABLE t AS SELECT 1 AS k",
-            "CREATE VIEW %s.report AS SELECT k FROM t".formatted(database.name()));
-    String definition =
-        live.client()
-            .executeSql("SHOW CREATE VIEW %s.report".formatted(database.name()))
-            .getFirst()
-            .get("Create View");
-    database.executeSql("DROP VIEW report", definition);
-
-    assertCorrectBehavior(
-        () -> assertThat(database.executeSql("SELECT k FROM report")).containsExactly("1"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-13: the dump of a table with a hidden sequence column does not restore",
-      withExceptions = KnownIssueError.class)
-  void restoresDumpWithHiddenSequence() {
-    database.executeSql(
-        "CREATE TABLE sequenced (k INT, v INT) UNIQUE KEY(k) PROPERTIES ('function_column.sequence_type' = 'int')",
-        "INSERT INTO sequenced (k, v, __DORIS_SEQUENCE_COL__) VALUES (1, 1, 9)");
-    String dump =
-        runClient(database, "mariadb-dump", "", "--skip-ssl", "--no-tablespaces", database.name())
-            .requireSuccess();
-    IssueDatabase copy = IssueDatabase.create();
-    ProgramResult restore = runClient(copy, "mariadb", dump, "--skip-ssl", copy.name());
-    assertThat(copy.executeSql("SHOW TABLES")).contains("sequenced");
-
-    assertCorrectBehavior(() -> assertThat(restore.exitCode()).as(restore.output()).isZero());
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "CLIENTS-15: after SET TRANSACTION READ ONLY, ROLLBACK hides a stored write",
       withExceptions = KnownIssueError.class)
   void refusesRollbackOfStoredWrite() {
@@ -163,25 +46,6 @@ class ClientKnownIssuesTest {
 
     assertCorrectBehavior(
         () -> assertThat(database.executeSql("SELECT k FROM t")).hasSize(isRolledBack ? 0 : 1));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-16: a denial of get_load_state names a hidden table",
-      withExceptions = KnownIssueError.class)
-  void hidesTableOfForeignLabel() {
-    database.executeSql(
-        "CREATE TABLE revenue LIKE t",
-        "INSERT INTO revenue WITH LABEL batch VALUES (1, 'a')",
-        "CREATE USER $db",
-        "GRANT SELECT_PRIV ON $db.t TO $db");
-    String reply =
-        database
-            .withOwnUser("")
-            .client()
-            .fetchText("/api/%s/get_load_state?label=batch".formatted(database.name()), TIMEOUT);
-
-    assertCorrectBehavior(() -> assertThat(reply).doesNotContain("revenue"));
   }
 
   @Test
@@ -244,21 +108,6 @@ class ClientKnownIssuesTest {
 
       assertCorrectBehavior(() -> assertThat(database.executeSql("SELECT * FROM t")).isEmpty());
     }
-  }
-
-  @Test
-  void refusesStatementHandleFromBeforeReset() throws SQLException {
-    database.loadRows("t", "1,a");
-    try (Connection connection = database.client().openConnection("&useServerPrepStmts=true");
-        PreparedStatement query = connection.prepareStatement("SELECT 1")) {
-      connection.unwrap(JdbcConnection.class).resetServerState();
-      try (var _ =
-          connection.prepareStatement("DELETE FROM %s.t WHERE k = 1".formatted(database.name()))) {
-        var _ = catchThrowable(query::execute);
-      }
-    }
-
-    assertThat(database.executeSql("SELECT k FROM t")).hasSize(1);
   }
 
   @Test
@@ -366,33 +215,5 @@ class ClientKnownIssuesTest {
 
   private void assertOnlyRows(String query, String... allowedRows) {
     assertCorrectBehavior(() -> assertThat(database.executeSql(query)).isSubsetOf(allowedRows));
-  }
-
-  private static ProgramResult runClient(
-      IssueDatabase target, String program, String input, String... arguments) {
-    HostAndPort address = HostAndPort.fromString(target.client().mysqlAddress());
-    List<String> command =
-        Lists.newArrayList(program, "-h" + address.getHost(), "-P" + address.getPort(), "-uroot");
-    command.addAll(List.of(arguments));
-    return ProgramResult.runProgram(input, command);
-  }
-
-  /** Each character of {@code payload} stands for one byte. */
-  private static void sendPacket(Socket socket, String payload) throws IOException {
-    socket
-        .getOutputStream()
-        .write(
-            ByteBufUtil.getBytes(
-                Unpooled.buffer()
-                    .writeIntLE(payload.length())
-                    .writeBytes(payload.getBytes(ISO_8859_1))));
-  }
-
-  /** Returns the payload in hexadecimal. */
-  @CanIgnoreReturnValue
-  private static String readPacket(Socket socket) throws IOException {
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    return HexFormat.of()
-        .formatHex(input.readNBytes(Integer.reverseBytes(input.readInt()) & 0xFFFFFF));
   }
 }

@@ -3,7 +3,9 @@ package io.yardmaster.acceptance.sql;
 import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
 import static io.yardmaster.acceptance.sql.TestDatabase.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -168,5 +170,21 @@ class JdbcDriverTest {
     assertThat(connection.getTransactionIsolation())
         .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
     assertThat(connection.isValid(0)).isTrue();
+  }
+
+  @Test
+  void refusesStatementHandleFromBeforeReset() throws SQLException {
+    try (Connection connection = database.openConnection("mysql", "useServerPrepStmts=true");
+        PreparedStatement query = connection.prepareStatement("SELECT 1")) {
+      executeSql(
+          connection, "CREATE TABLE kept (k INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+      executeSql(connection, "INSERT INTO kept VALUES (1)");
+      connection.unwrap(JdbcConnection.class).resetServerState();
+      try (var _ = connection.prepareStatement("DELETE FROM kept WHERE k = 1")) {
+        var _ = catchThrowable(query::execute);
+      }
+
+      assertThat(executeSql(connection, "SELECT k FROM kept")).containsExactly("1");
+    }
   }
 }

@@ -1,10 +1,11 @@
 package io.yardmaster.acceptance.issues;
 
+import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
-import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Stopwatch;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
@@ -15,19 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of passwords and revocations. */
-class AccountKnownIssuesTest {
+/** Replaced passwords, revocations, and what an error reveals. */
+class AccountAccessTest {
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-18: a session from a partitioned coordinator keeps a replaced password",
-      withExceptions = KnownIssueError.class)
   @Tag("long")
   void refusesSessionWithReplacedPassword() throws SQLException {
     try (TestCluster testCluster =
@@ -49,7 +47,7 @@ class AccountKnownIssuesTest {
             catchThrowable(
                 () -> connection.createStatement().execute("CREATE DATABASE after_rotation"));
 
-        assertCorrectBehavior(() -> assertThat(refusal).isNotNull());
+        assertThat(refusal).hasMessageContaining("password");
       }
     }
   }
@@ -79,10 +77,6 @@ class AccountKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CLIENTS-21: an empty root password makes root_password_file valid again",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
   void refusesReplacedInitialRootPassword(@TempDir Path directory) throws IOException {
     Path passwordFile = Files.writeString(directory.resolve("password"), "initial");
     try (TestCluster testCluster =
@@ -98,9 +92,72 @@ class AccountKnownIssuesTest {
               new CoordinatorClient(client.mysqlAddress(), client.httpAddress(), "root", "initial"),
               "information_schema");
       Polling.requireWithin(TIMEOUT, "a master", () -> database.isAccepted("SHOW DATABASES"));
-      database.executeSql("SET PASSWORD = PASSWORD('second')", "SET PASSWORD = PASSWORD('')");
 
-      assertCorrectBehavior(() -> assertThat(database.isAccepted("SHOW DATABASES")).isFalse());
+      assertThat(
+              database.trySql("SET PASSWORD = PASSWORD('second')", "SET PASSWORD = PASSWORD('')"))
+          .singleElement()
+          .asString()
+          .contains("root_password_file");
+      assertThat(database.isAccepted("SHOW DATABASES")).isFalse();
     }
+  }
+
+  @Test
+  void refusesRevocationFromAccountWithMorePrivilegesOnWiderScope() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE USER $db",
+            "GRANT GRANT_PRIV, SELECT_PRIV ON $db.* TO $db",
+            "CREATE USER $db_owner",
+            "GRANT LOAD_PRIV, NODE_PRIV ON *.* TO $db_owner",
+            "GRANT SELECT_PRIV ON $db.* TO $db_owner");
+    String revocation = "REVOKE SELECT_PRIV ON $db.* FROM $db_owner";
+
+    assertThat(database.withOwnUser("").trySql(revocation))
+        .singleElement()
+        .asString()
+        .contains("needs LOAD_PRIV");
+    database.executeSql("GRANT LOAD_PRIV ON $db.* TO $db");
+    assertThat(database.withOwnUser("").trySql(revocation)).isEmpty();
+  }
+
+  /** Until then, a coordinator that has not replayed the change may accept the old password. */
+  @Test
+  void changesPasswordOnlyOnceEveryHttpBarrierHasExpired() {
+    IssueDatabase database = IssueDatabase.create("CREATE USER $db");
+    Stopwatch stopwatch = Stopwatch.createStarted();
+
+    database.executeSql("SET PASSWORD FOR $db = PASSWORD('rotated')");
+
+    assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void hidesStoredSumFromLoader() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE TABLE revenue (k INT, total BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET,
+            "INSERT INTO revenue VALUES (1, 123456789)",
+            "CREATE USER $db",
+            "GRANT LOAD_PRIV ON $db.revenue TO $db");
+
+    assertThat(database.withOwnUser("").sendLoad("revenue", "1," + Long.MAX_VALUE).toString())
+        .contains("SUM column total")
+        .doesNotContain("9223372036978232596");
+  }
+
+  @Test
+  void hidesTableOfForeignLabel() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE TABLE revenue (k INT)" + ONE_BUCKET,
+            "INSERT INTO revenue WITH LABEL batch VALUES (1)",
+            "CREATE USER $db",
+            "GRANT SELECT_PRIV ON $db.t TO $db");
+    String path = "/api/%s/get_load_state?label=batch".formatted(database.name());
+
+    assertThat(database.withOwnUser("").client().fetchText(path, TIMEOUT))
+        .contains("LOAD_PRIV")
+        .doesNotContain("revenue");
   }
 }

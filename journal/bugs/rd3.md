@@ -1,0 +1,11 @@
+# RD3: failed logins locked out correct passwords behind a proxy
+
+- **Found by** a review of the project's records, and shown by an independent tester (a model) under stress.
+- **Symptom.** Beside 80 failed logins a second with invented names, 17 of 20 correct logins from the same address were refused.
+- **Cause.** Every failure counted in the bucket of the address, and that bucket applied to every user.
+- **Fix.** It counts only wrong passwords of existing users, and does not apply to a user who has logged in from the address.
+- **Cost.** Invented names are limited only one by one. They take no password hash.
+- **Test.** `AuthenticatorTest.acceptsCorrectPasswordBesideFailuresOfUnknownUsers` and
+  `throttlesSprayingExceptForUsersThatHaveLoggedInFromTheAddress`.
+- **Remains.** More than one wrong password a second for a user still locks out that user at that address. Accepting the right password then would
+  make guessing unlimited.
