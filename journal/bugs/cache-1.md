@@ -16,4 +16,4 @@ still removed, because the bounds hold for all versions. Entries are not copied 
 **Cost.** Such a query no longer shares the entry of the unfiltered one.
 
 **Test.** `RangePrunerTest.nextPaneCoversBucketsThatAnImpliedEqualityPruned`, which gave wrong rows before the fix.
-`CacheDifferentialTest` does not yet generate this shape.
+`CacheScheduleDifferentialTest` generates sliding windows, pruning, evictions and loads during reads, and also fails without the fix.

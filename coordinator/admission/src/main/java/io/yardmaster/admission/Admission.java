@@ -19,8 +19,8 @@ import java.util.function.Function;
  * or rejected at once, because requests that waited with their memory could deadlock.
  */
 public final class Admission {
-  /** The budget of {@link ResourceGroup#EXPRESSION_MEMORY}: an eighth of a node's default heap. */
-  public static final long EXPRESSION_MEMORY_BYTES = 128 << 20;
+  /** Each user can hold this fraction of {@link ResourceGroup#EXPRESSION_MEMORY} at any time. */
+  private static final int GUARANTEED_EXPRESSION_MEMORY_DIVISOR = 8;
 
   private static final Duration MEMORY_QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -43,6 +43,7 @@ public final class Admission {
   private final EventLoop clock;
   private final MeterRegistry registry;
   private final Map<MemoryShare, Budget> memory;
+  private final FairShare<String> readers = new FairShare<>("user", /* multipleOfFreeAmount= */ 1);
   private final SpillSpace spillSpace;
   private final CpuRateLimiter cpuRateLimiter;
   private final ScanPacer scanPacer;
@@ -77,6 +78,11 @@ public final class Admission {
 
   public Budget getMemory(MemoryShare share) {
     return requireNonNull(memory.get(share));
+  }
+
+  /** Returns an empty reservation in {@link MemoryShare#UNREAD_RESULTS}. */
+  public Reservation createUnreadResultReservation(String user) {
+    return new Reservation(getMemory(MemoryShare.UNREAD_RESULTS), readers.getOwner(user));
   }
 
   public SpillSpace getSpillSpace() {
@@ -134,7 +140,12 @@ public final class Admission {
       case CACHE_BUILDS -> fromSetting.apply(AdmissionSettings.CACHE_BUILD_CONCURRENCY);
       case MEMORY_INTENSIVE_QUERIES, ISOLATED_CALLS -> new Budget(name, "concurrency", 1, registry);
       case PACED_FRAGMENTS -> new Budget(name, "concurrency", Long.MAX_VALUE, registry);
-      case EXPRESSION_MEMORY -> new Budget(name, "limitBytes", EXPRESSION_MEMORY_BYTES, registry);
+      case EXPRESSION_MEMORY ->
+          new Budget(
+              name,
+              "limitBytes",
+              settings.get(AdmissionSettings.MAX_EXPRESSION_MEMORY_BYTES),
+              registry);
       case STATEMENT_TEXT -> getMemory(MemoryShare.STATEMENT_TEXT);
       case PARSE_TREES -> getMemory(MemoryShare.PARSE_TREES);
       case RETAINED_PARSE_TREES -> getMemory(MemoryShare.RETAINED_PARSE_TREES);
@@ -160,7 +171,12 @@ public final class Admission {
               maxLength,
               "query_large_",
               settings.get(AdmissionSettings.LARGE_MAX_QUEUE_DELAY),
-              settings.get(AdmissionSettings.LARGE_QUEUE_TIMEOUT));
+              settings.get(AdmissionSettings.LARGE_QUEUE_TIMEOUT),
+              // The nodes hold a plan for as long as its client takes to read.
+              group == ResourceGroup.EXPRESSION_MEMORY
+                  ? settings.get(AdmissionSettings.MAX_EXPRESSION_MEMORY_BYTES)
+                      / GUARANTEED_EXPRESSION_MEMORY_DIVISOR
+                  : 0);
       case PACED_FRAGMENTS -> PACED_FRAGMENT_LIMITS;
       case STATEMENT_TEXT, PARSE_TREES, RETAINED_PARSE_TREES ->
           new AdmissionQueue.Limits(maxLength, "", MEMORY_QUEUE_TIMEOUT, MEMORY_QUEUE_TIMEOUT);

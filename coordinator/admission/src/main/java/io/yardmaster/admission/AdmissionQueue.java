@@ -116,6 +116,19 @@ public final class AdmissionQueue {
     }
   }
 
+  void shrinkPermit(Permit permit, long newAmount) {
+    synchronized (this) {
+      long freedAmount = permit.amount - newAmount;
+      if (!permit.isHeld || freedAmount <= 0) {
+        return;
+      }
+      budget.release(freedAmount);
+      permit.amount = newAmount;
+      heldAmountByUser.merge(permit.user, -freedAmount, Long::sum);
+    }
+    grantWaitingPermits();
+  }
+
   void releasePermit(Permit permit) {
     synchronized (this) {
       if (permit.isHeld) {

@@ -18,6 +18,11 @@ public final class AdmissionSettings {
           30,
           1,
           "The share of the heap that all running queries together may use on this coordinator. One query may use two thirds of that.");
+  public static final Setting<Long> MAX_EXPRESSION_MEMORY_BYTES =
+      Setting.ofBytes(
+          "query_max_expression_memory_bytes",
+          "128MiB",
+          "The most memory that the expressions of one query, and of all costly queries of this coordinator together, may need on a storage node. Use at most a quarter of the node's heap.");
   public static final Setting<Path> SPILL_DIRECTORY =
       new Setting<>(
           "query_spill_directory",
@@ -105,6 +110,7 @@ public final class AdmissionSettings {
       List.of(
           MAX_LOAD_MEMORY,
           QUERY_MEMORY_PERCENT,
+          MAX_EXPRESSION_MEMORY_BYTES,
           SPILL_DIRECTORY,
           MAX_SPILL_BYTES,
           WORKER_THREAD_COUNT,

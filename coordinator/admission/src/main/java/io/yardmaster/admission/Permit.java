@@ -38,6 +38,11 @@ public final class Permit implements AutoCloseable {
     queue.forceAdd(this, addedAmount);
   }
 
+  /** Lowers a permit that is held to at most {@code newAmount}, which is positive. */
+  public void shrinkTo(long newAmount) {
+    queue.shrinkPermit(this, newAmount);
+  }
+
   /** Returns the granted amount, or leaves the queue. Idempotent. */
   @Override
   public void close() {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.yardmaster.engine.expression.Expr.Constant;
+import io.yardmaster.planner.binder.StatementArguments;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.ValueShape;
 import java.util.ArrayList;
@@ -32,12 +33,15 @@ final class PlanCache {
   /** A statement without its arguments, and the database that resolves its table names. */
   record TextKey(@Nullable String database, List<String> segments) {}
 
-  /** {@code arguments} has the shape of each variable argument, and the value of every other. */
-  record TemplateKey(TextKey text, List<Object> arguments) {}
+  /**
+   * {@code arguments} has the shape of each variable argument, and the value of every other. {@code
+   * spellings} has the text of those others, which can be part of a column's name.
+   */
+  record TemplateKey(TextKey text, List<Object> arguments, List<String> spellings) {}
 
   /** A template as it was offered to the cache, which may have evicted it at once. */
   record Entry(TemplateKey key, BitSet variable, PlanTemplate template) {
-    boolean matchesArguments(List<Constant> arguments) {
+    boolean matchesArguments(StatementArguments arguments) {
       return key.equals(createKey(key.text(), arguments, variable));
     }
   }
@@ -57,12 +61,12 @@ final class PlanCache {
             .build();
   }
 
-  @Nullable PlanTemplate findTemplate(TextKey text, List<Constant> arguments) {
+  @Nullable PlanTemplate findTemplate(TextKey text, StatementArguments arguments) {
     BitSet variable = variableArguments.getIfPresent(text);
     return variable == null ? null : templates.getIfPresent(createKey(text, arguments, variable));
   }
 
-  Entry putTemplate(TextKey text, List<Constant> arguments, PlanTemplate template) {
+  Entry putTemplate(TextKey text, StatementArguments arguments, PlanTemplate template) {
     BitSet variable = template.findVariableArguments();
     TemplateKey key = createKey(text, arguments, variable);
     templates.put(key, template);
@@ -70,12 +74,19 @@ final class PlanCache {
     return new Entry(key, variable, template);
   }
 
-  private static TemplateKey createKey(TextKey text, List<Constant> arguments, BitSet variable) {
-    List<Object> parts = new ArrayList<>(arguments.size());
-    for (Constant argument : arguments) {
-      parts.add(variable.get(parts.size()) ? ValueShape.of(argument) : argument);
+  private static TemplateKey createKey(
+      TextKey text, StatementArguments arguments, BitSet variable) {
+    List<Object> parts = new ArrayList<>(arguments.values().size());
+    List<String> spellings = new ArrayList<>();
+    for (Constant argument : arguments.values()) {
+      if (variable.get(parts.size())) {
+        parts.add(ValueShape.of(argument));
+      } else {
+        spellings.add(arguments.spellings().get(parts.size()));
+        parts.add(argument);
+      }
     }
-    return new TemplateKey(text, parts);
+    return new TemplateKey(text, parts, spellings);
   }
 
   private static int estimateEntryBytes(TemplateKey key, PlanTemplate template) {
@@ -86,6 +97,7 @@ final class PlanCache {
                 part ->
                     part instanceof Constant(_, String text) ? PlanTemplate.estimateBytes(text) : 0)
             .sum();
+    stringBytes += key.spellings().stream().mapToLong(PlanTemplate::estimateBytes).sum();
     return Ints.saturatedCast(estimateBytes(key.text()) + stringBytes + template.estimateBytes());
   }
 

@@ -118,8 +118,7 @@ public final class QueryPlanner {
     SqlText.Normalized normalized = text.normalize();
     StatementArguments arguments = StatementArguments.of(normalized, parameters);
     var key = new PlanCache.TextKey(context.getCurrentDatabase(), normalized.segments());
-    QueryPlan plan =
-        tryReuseTemplate(cache.findTemplate(key, arguments.values()), arguments, context);
+    QueryPlan plan = tryReuseTemplate(cache.findTemplate(key, arguments), arguments, context);
     if (plan != null) {
       return plan;
     }
@@ -130,7 +129,7 @@ public final class QueryPlanner {
     try {
       PlanTemplate shared =
           firstMiss == null
-              ? cache.findTemplate(key, arguments.values())
+              ? cache.findTemplate(key, arguments)
               : awaitTemplate(firstMiss, arguments);
       plan = tryReuseTemplate(shared, arguments, context);
       if (plan != null) {
@@ -139,7 +138,7 @@ public final class QueryPlanner {
       cacheMisses.increment();
       PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
       if (template.isReusable()) {
-        ownMiss.complete(Optional.of(cache.putTemplate(key, arguments.values(), template)));
+        ownMiss.complete(Optional.of(cache.putTemplate(key, arguments, template)));
       }
       return template.instantiate(context.getTimeZone());
     } finally {
@@ -153,7 +152,7 @@ public final class QueryPlanner {
     return RequestControl.findCurrent()
         .map(control -> control.awaitResult(miss))
         .orElseGet(miss::join)
-        .filter(entry -> entry.matchesArguments(arguments.values()))
+        .filter(entry -> entry.matchesArguments(arguments))
         .map(PlanCache.Entry::template)
         .orElse(null);
   }

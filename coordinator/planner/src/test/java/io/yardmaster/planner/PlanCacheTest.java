@@ -69,6 +69,14 @@ class PlanCacheTest {
   }
 
   @Test
+  void namesColumnsByTheSpellingOfTheirOwnLiterals() {
+    for (String item : List.of("id * 0.5", "id * .5", "7", "07", "upper('a')", "upper(\"a\")")) {
+      assertSameAsUncached("select %s from events".formatted(item));
+      assertSameAsUncached("select * from (select %s from events) t".formatted(item));
+    }
+  }
+
+  @Test
   void treatsParametersLikeLiterals() {
     String sql = "select id from events where id = ? limit ?";
 

@@ -237,7 +237,8 @@ public final class Coordinator implements AutoCloseable {
         cluster,
         loads,
         new PlannerExpressionBinder(parser, planner),
-        sessions);
+        sessions,
+        admission);
     new MonitoringRoutes(cluster, registry, this::isServing)
         .addRoutes(router, startExecutor("http-health"), startExecutor("http-metrics"));
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);

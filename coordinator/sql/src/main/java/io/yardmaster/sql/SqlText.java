@@ -55,8 +55,10 @@ public final class SqlText {
    * @param segments the exact text before, between and after the arguments, without the comments
    *     that precede or follow the statement
    * @param arguments one for each token that was taken out
+   * @param spellings the exact text of each of those tokens
    */
-  public record Normalized(List<String> segments, List<SqlExpression.Argument> arguments) {}
+  public record Normalized(
+      List<String> segments, List<SqlExpression.Argument> arguments, List<String> spellings) {}
 
   private SqlText(String sql, List<Token> tokens, int[] parameterTokenIndexes) {
     this.sql = sql;
@@ -111,6 +113,10 @@ public final class SqlText {
     return tokens;
   }
 
+  public int getTokenCount() {
+    return tokens.size();
+  }
+
   public int parameterCount() {
     return parameterTokenIndexes.length;
   }
@@ -152,6 +158,7 @@ public final class SqlText {
   public Normalized normalize() {
     List<String> segments = new ArrayList<>();
     List<SqlExpression.Argument> arguments = new ArrayList<>();
+    List<String> spellings = new ArrayList<>();
     int segmentStart = getStart(0);
     int end = segmentStart;
     for (int index = 0; index < tokens.size() - 1; index++) {
@@ -162,11 +169,12 @@ public final class SqlText {
         boolean isParameter = argument instanceof SqlExpression.Parameter;
         segments.add(getText(segmentStart, isParameter ? end : getStart(index)));
         arguments.add(argument);
+        spellings.add(getText(getStart(index), end));
         segmentStart = end;
       }
     }
     segments.add(getText(segmentStart, end));
-    return new Normalized(segments, arguments);
+    return new Normalized(segments, arguments, spellings);
   }
 
   /** Returns the Constant or Parameter that {@code token} denotes, or null for other tokens. */

@@ -78,6 +78,11 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
+    public Builder addNodeJvmOption(String option) {
+      nodeJvmOptions.add(option);
+      return this;
+    }
+
     /** Uses the compiler and heaps of {@code cluster start}, for tests that print timings. */
     public Builder useProductionJvmOptions() {
       coordinatorJvmOptions.removeAll(JVM_OPTIONS);

@@ -125,9 +125,7 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
         settings.setProperty("mysql_address", member.client().mysqlAddress());
         settings.setProperty("http_address", member.client().httpAddress());
         settings.setProperty("peers", String.join(",", listInitialVoters()));
-        if (spec.nodes().count() >= MemberCommands.DENSE_NODE_COUNT) {
-          MemberCommands.DENSE_NODE_LIMITS.forEach(settings::setProperty);
-        }
+        settings.putAll(MemberCommands.getNodeHeapLimits(spec).getCoordinatorSettings());
       }
       case STORAGE_NODE -> settings.setProperty("listen_address", member.listenAddress());
     }

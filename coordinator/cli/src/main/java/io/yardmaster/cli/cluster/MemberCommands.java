@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 
@@ -30,7 +29,7 @@ final class MemberCommands {
       List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx1g", "-XX:-UsePerfData");
 
   /** From this many nodes on, their footprint matters more than the peak speed of each. */
-  static final int DENSE_NODE_COUNT = 16;
+  private static final int DENSE_NODE_COUNT = 16;
 
   private static final int MIN_COORDINATOR_CORE_COUNT = 4;
 
@@ -43,10 +42,6 @@ final class MemberCommands {
           "-XX:ActiveProcessorCount=1",
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0");
-
-  /** The coordinator settings whose defaults assume a larger heap on the nodes. */
-  static final Map<String, String> DENSE_NODE_LIMITS =
-      Map.of("max_delete_predicate_bytes_per_node", "16MiB");
 
   /** From this many nodes on, the machine is large, and page faults on it stall coordinators. */
   private static final int LARGE_NODE_COUNT = 100;
@@ -63,7 +58,7 @@ final class MemberCommands {
 
   private final ClassPaths classPaths;
   private final List<String> coordinatorOptions = new ArrayList<>(COMMON_OPTIONS);
-  private final List<String> nodeOptions = new ArrayList<>(COMMON_OPTIONS);
+  private final List<String> nodeOptions;
 
   MemberCommands(Path clusterDirectory, ClusterSpec spec) throws IOException {
     classPaths = ClassPaths.createSnapshot(clusterDirectory.resolve("lib"));
@@ -72,10 +67,9 @@ final class MemberCommands {
       coordinatorOptions.addAll(LARGE_COORDINATOR_OPTIONS);
     }
 
-    nodeOptions.addAll(NODE_OPTIONS);
+    nodeOptions = listDefaultNodeOptions(spec);
     if (spec.nodes().count() >= DENSE_NODE_COUNT) {
       coordinatorOptions.addAll(listDenseCoordinatorOptions(spec));
-      nodeOptions.addAll(DENSE_NODE_OPTIONS);
       if (classPaths.snapshotDirectory().isPresent()) {
         nodeOptions.add(
             "-XX:SharedArchiveFile=" + createClassArchive(classPaths.snapshotDirectory().get()));
@@ -83,6 +77,21 @@ final class MemberCommands {
     }
     coordinatorOptions.addAll(spec.coordinators().jvmOptions());
     nodeOptions.addAll(spec.nodes().jvmOptions());
+  }
+
+  static NodeHeapLimits getNodeHeapLimits(ClusterSpec spec) {
+    List<String> options = listDefaultNodeOptions(spec);
+    options.addAll(spec.nodes().jvmOptions());
+    return NodeHeapLimits.fromJvmOptions(options);
+  }
+
+  private static List<String> listDefaultNodeOptions(ClusterSpec spec) {
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    options.addAll(NODE_OPTIONS);
+    if (spec.nodes().count() >= DENSE_NODE_COUNT) {
+      options.addAll(DENSE_NODE_OPTIONS);
+    }
+    return options;
   }
 
   ProcessBuilder buildCommand(Member member) throws IOException {

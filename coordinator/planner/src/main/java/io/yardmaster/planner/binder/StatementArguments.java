@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the value of each {@code ?}
  * @param tokenIndexes the literals and parameters that may become slots, in ascending order
  * @param values the value of each of those tokens
+ * @param spellings the text of each of those tokens
  */
 public record StatementArguments(
-    List<? extends @Nullable Object> parameters, int[] tokenIndexes, List<Constant> values) {
+    List<? extends @Nullable Object> parameters,
+    int[] tokenIndexes,
+    List<Constant> values,
+    List<String> spellings) {
 
   /** Returns the arguments of a statement whose plan is not cached. */
   public static StatementArguments withoutSlots(List<? extends @Nullable Object> parameters) {
-    return new StatementArguments(parameters, new int[0], List.of());
+    return new StatementArguments(parameters, new int[0], List.of(), List.of());
   }
 
   public static StatementArguments of(
@@ -35,7 +39,7 @@ public record StatementArguments(
       tokenIndexes[values.size()] = argument.tokenIndex();
       values.add(readValue(argument, parameters));
     }
-    return new StatementArguments(parameters, tokenIndexes, values);
+    return new StatementArguments(parameters, tokenIndexes, values, text.spellings());
   }
 
   Constant getValue(SqlExpression.Argument argument) {

@@ -248,10 +248,8 @@ public final class CachedStage {
                         Lists.transform(hits, PartitionRead::getLookup),
                         Lists.transform(hits, PartitionRead::getViewStates),
                         working));
-    if (rows == null) {
+    if (rows == null || !tryAddAnswer(rows)) {
       hits.forEach(this::computeAnswer);
-    } else {
-      addAnswer(rows);
     }
   }
 
@@ -270,7 +268,11 @@ public final class CachedStage {
       answer = new Answer.Unavailable(); // Only the query's own scan decides whether it fails.
     }
     switch (answer) {
-      case Answer.Rows(Batch rows) -> addAnswer(rows);
+      case Answer.Rows(Batch rows) -> {
+        if (!tryAddAnswer(rows)) {
+          partition.skipCandidate();
+        }
+      }
       case Answer.Unavailable _ -> partition.skipCandidate();
       case Answer.Rebuild(List<ViewDefinition> newViews) -> {
         newViews.forEach(view -> reader.replaceView(view, partition.tablets));
@@ -280,6 +282,7 @@ public final class CachedStage {
   }
 
   private <T extends @Nullable Object> T computeWithMemory(Function<WorkingMemory, T> computation) {
+    resources.markCachedRowsDecoded();
     try {
       return computation.apply(
           byteCount -> {
@@ -293,9 +296,15 @@ public final class CachedStage {
     }
   }
 
-  private void addAnswer(Batch rows) {
+  /** A query that has returned rows cannot start again without the cache if its memory runs out. */
+  private boolean tryAddAnswer(Batch rows) {
+    if (!resources.canRestart()
+        && answerBytes + rows.getRetainedBytes() > resources.getBufferBytes()) {
+      return false;
+    }
     reserveRows(rows);
     answers.add(rows);
+    return true;
   }
 
   private void reserveRows(Batch rows) {

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * One query, from admission to its last batch.
  *
  * <p>Until it has returned a row, a query can start again from nothing, at the same image: with
- * another plan if an input was larger than assumed, without the nodes that failed it, or once
- * memory is free. After the first row a restart could repeat rows, so the query fails instead.
+ * another plan if an input was larger than assumed, without the nodes that failed it, without the
+ * cache if its rows did not fit, or once memory is free. After the first row a restart could repeat
+ * rows, so the query fails instead.
  */
 final class RunningQuery implements QueryResult {
   private final ExecutionServices services;
@@ -47,6 +48,7 @@ final class RunningQuery implements QueryResult {
   private DispatchContext dispatchContext;
   private @Nullable Permit expressionPermit;
   private @Nullable QueryAttempt attempt;
+  private boolean bypassesCache;
 
   RunningQuery(
       ExecutionServices services, LogicalPlan plan, MetadataImage image, QueryOptions options) {
@@ -111,7 +113,13 @@ final class RunningQuery implements QueryResult {
 
   /** Returns the first attempt that computes the start of the result. */
   private QueryAttempt runAttempts() {
-    cost.checkLimits();
+    cost.checkLimits(
+        services
+            .shared()
+            .admission()
+            .getQueue(ResourceGroup.EXPRESSION_MEMORY)
+            .getBudget()
+            .getLimit());
     if (cost.getPermitBytes() > 0) {
       // It precedes every other permit, so queries cannot wait in a cycle.
       expressionPermit =
@@ -138,7 +146,7 @@ final class RunningQuery implements QueryResult {
         return current;
       } catch (RuntimeException e) {
         current.close();
-        prepareRestart(services.shared().memory().translateFailure(e), physicalPlan);
+        prepareRestart(services.shared().memory().translateFailure(e), physicalPlan, resources);
         services.restartCounter().increment();
       }
     }
@@ -147,7 +155,7 @@ final class RunningQuery implements QueryResult {
   /** Returns null if the query bypasses the cache. */
   private @Nullable Supplier<CacheReader> createCacheReaders(AttemptResources resources) {
     ResultCache cache = services.resultCache();
-    if (cache == null || !options.resultCacheEnabled()) {
+    if (cache == null || !options.resultCacheEnabled() || bypassesCache) {
       return null;
     }
     MetadataImage image = dispatchContext.image();
@@ -158,7 +166,8 @@ final class RunningQuery implements QueryResult {
   }
 
   /** Throws {@code failure} unless another attempt may succeed. */
-  private void prepareRestart(RuntimeException failure, PhysicalPlan failedPlan) {
+  private void prepareRestart(
+      RuntimeException failure, PhysicalPlan failedPlan, AttemptResources resources) {
     switch (failure) {
       case LargeInputException e -> feedback.markLarge(e.getOperator());
       case QueryPermit.NotGrantedException _ -> permit.awaitGrant();
@@ -169,6 +178,9 @@ final class RunningQuery implements QueryResult {
       }
       case YardmasterException e
           when e.getCode() == ErrorCode.MEMORY_LIMIT && feedback.revokeEagerAggregations() -> {}
+      case YardmasterException e
+          when e.getCode() == ErrorCode.MEMORY_LIMIT && resources.hasDecodedCachedRows() ->
+          bypassesCache = true;
       case YardmasterException e -> {
         retryPolicy.awaitQueryRetry(e);
         if (e.getCode() == ErrorCode.REPLICA_UNAVAILABLE) {

@@ -1,7 +1,6 @@
 package io.yardmaster.query.plan;
 
 import com.google.common.primitives.Longs;
-import io.yardmaster.admission.Admission;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCount the calls, columns and constants of all expressions
  */
 public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
-  private static final long MAX_MEMORY_BYTES = Admission.EXPRESSION_MEMORY_BYTES;
+  /** The limit on a coordinator, and by default on a node. */
+  public static final long MAX_MEMORY_BYTES = 128 << 20;
 
   /** About a second. A node notices a timeout or a cancellation only between batches. */
   private static final long MAX_STEPS_PER_ROW = 1 << 30;
@@ -43,12 +43,12 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
   private static final int STORED_STRING_BYTES = Types.MAX_STRING_BYTES / Batch.TARGET_ROW_COUNT;
 
   /** Throws {@code MEMORY_LIMIT} or {@code LIMIT_EXCEEDED} if the plan must not run. */
-  public void checkLimits() {
-    if (memoryBytes > MAX_MEMORY_BYTES) {
+  public void checkLimits(long maxMemoryBytes) {
+    if (memoryBytes > maxMemoryBytes) {
       throw new YardmasterException(
           ErrorCode.MEMORY_LIMIT,
           "The expressions may need %d bytes at once, which exceeds the limit of %d: compute fewer or shorter strings"
-              .formatted(memoryBytes, MAX_MEMORY_BYTES));
+              .formatted(memoryBytes, maxMemoryBytes));
     }
     if (stepsPerRow > MAX_STEPS_PER_ROW) {
       throw new YardmasterException(

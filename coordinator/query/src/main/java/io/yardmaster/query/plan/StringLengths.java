@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.RegexpSize;
 import java.util.Arrays;
 
 /** Bounds the length of a function's result by the lengths of its arguments, in bytes. */
@@ -45,7 +46,7 @@ final class StringLengths {
             call.arguments().get(1) instanceof Expr.Constant match ? measureConstant(match) : 1;
         yield Math.max(lengths[0], lengths[0] * lengths[2] / Math.max(1, matchLength));
       }
-      case "regexp_replace" -> lengths[0] + (lengths[0] + 1) * lengths[2];
+      case "regexp_replace" -> boundRegexpReplace(call, lengths);
       case "json_extract" -> (lengths[0] + 2) * 2 * (lengths.length - 1);
       // Changing the case lengthens a few rare letters by one byte, but not repeatedly.
       case "lower",
@@ -66,6 +67,20 @@ final class StringLengths {
       case "md5", "sha1", "sha2", "conv", "json_type", "raise_error" -> MAX_FORMATTED_BYTES;
       default -> MAX_ENCODING_FACTOR * total + (lengths.length + 1L) * MAX_FORMATTED_BYTES;
     };
+  }
+
+  private static long boundRegexpReplace(Expr.Call call, long[] lengths) {
+    if (call.arguments().get(1) instanceof Expr.Constant(var _, String regexp)
+        && call.arguments().get(2) instanceof Expr.Constant(var _, String replacement)) {
+      long matchLength = RegexpSize.getMinMatchLength(regexp);
+      if (matchLength > 0) {
+        // Each reference to a group copies at most its match.
+        long referenceCount = replacement.chars().filter(character -> character == '\\').count();
+        return Math.max(
+            lengths[0], lengths[0] * lengths[2] / matchLength + lengths[0] * referenceCount);
+      }
+    }
+    return lengths[0] + (lengths[0] + 1) * lengths[2];
   }
 
   private static long boundCount(Expr.Call call, int argumentIndex) {

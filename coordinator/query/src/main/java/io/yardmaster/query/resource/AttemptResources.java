@@ -41,6 +41,7 @@ public final class AttemptResources {
   private final LocalOperatorFactory operatorFactory;
   private volatile DispatchContext dispatch;
   private boolean canRestart = true;
+  private boolean hasDecodedCachedRows;
 
   public AttemptResources(
       QueryServices services,
@@ -125,6 +126,20 @@ public final class AttemptResources {
       enterGroup(ResourceGroup.MEMORY_INTENSIVE_QUERIES);
     }
     memory.reportUsage();
+  }
+
+  public void markCachedRowsDecoded() {
+    hasDecodedCachedRows = true;
+  }
+
+  /** Returns whether the attempt may have needed more memory than one that bypasses the cache. */
+  public boolean hasDecodedCachedRows() {
+    return hasDecodedCachedRows;
+  }
+
+  /** Returns how much an operator holds before it spills. */
+  public long getBufferBytes() {
+    return memory.getBufferBytes();
   }
 
   /** Returns false once the client may have seen a row. */

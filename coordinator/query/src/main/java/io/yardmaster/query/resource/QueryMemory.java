@@ -2,7 +2,6 @@ package io.yardmaster.query.resource;
 
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.Budget;
-import io.yardmaster.admission.FairShare;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.RejectedException;
 import io.yardmaster.admission.Reservation;
@@ -40,10 +39,11 @@ public final class QueryMemory {
 
   private final Budget queries;
   private final Budget unreadResults;
-  private final FairShare<String> readers = new FairShare<>("user", /* multipleOfFreeAmount= */ 1);
+  private final Admission admission;
   private final MemoryPool sharedPool;
 
   public QueryMemory(Admission admission) {
+    this.admission = admission;
     queries = admission.getMemory(MemoryShare.QUERIES);
     unreadResults = admission.getMemory(MemoryShare.UNREAD_RESULTS);
     sharedPool = new MemoryPool(SHARED_LIMIT_NAME, queries.getLimit());
@@ -155,7 +155,7 @@ public final class QueryMemory {
 
     private Reservation getUnreadResult() {
       if (unreadResult == null) {
-        unreadResult = new Reservation(unreadResults, readers.getOwner(user));
+        unreadResult = admission.createUnreadResultReservation(user);
       }
       return unreadResult;
     }

@@ -432,6 +432,24 @@ class ResultCacheTest {
   }
 
   @Test
+  void countsSupersededStatesUntilTheyAreDropped() {
+    LogicalPlan plan = sumWeights(scanTable(events), ID, HUB);
+    warehouse.loadRandomRows(events, 20_000, random);
+    runRepeatedly(plan, 3);
+    Gauge cacheBytes = fixture.meterRegistry.get(METRIC_PREFIX + "bytes").gauge();
+
+    // Each of these loads changes enough groups to rewrite the states.
+    for (int load = 0; load < 10; load++) {
+      warehouse.loadRandomRows(events, 1_000, random);
+      assertThat(runAndCountScannedTablets(plan)).isZero();
+    }
+    double bytesWithSupersededStates = cacheBytes.value();
+    fixture.advanceClock(Duration.ofSeconds(30));
+
+    assertThat(bytesWithSupersededStates).isGreaterThan(2 * cacheBytes.value());
+  }
+
+  @Test
   void reservesNoMemoryOfEntriesForARunningBuild() {
     makePartitionsLarge();
     runAndCountScannedTablets(dashboard);

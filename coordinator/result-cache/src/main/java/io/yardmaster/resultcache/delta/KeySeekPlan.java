@@ -53,6 +53,12 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
    */
   private static final long MIN_ROWS_PER_IN_VALUE = 4096;
 
+  /**
+   * Bounds the column definitions and expression nodes of all scans. A node holds them outside its
+   * memory limits (N4), at about 200 bytes each.
+   */
+  private static final long MAX_PLAN_SIZE = 32_768;
+
   private record TabletPlan(ColumnBatch keys, List<PlanNode.Scan> scans) {}
 
   private final List<Column> columns;
@@ -100,8 +106,8 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
       int[] rows = rowsByBucket[bucket];
       if (rows.length > 0) {
         Batch tabletKeys = keys.retainRows(rows, rows.length);
-        plansByBucket.put(
-            bucket, new TabletPlan(BatchCodec.encode(tabletKeys), createScans(tabletKeys)));
+        List<PlanNode.Scan> scans = createScans(tabletKeys, MAX_PLAN_SIZE * rows.length / keyCount);
+        plansByBucket.put(bucket, new TabletPlan(BatchCodec.encode(tabletKeys), scans));
       }
     }
   }
@@ -153,21 +159,53 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
     return requireNonNull(plansByBucket.get(bucket));
   }
 
-  /** A scan seeks by equalities on leading columns, and a list or a range on the next one. */
-  private List<PlanNode.Scan> createScans(Batch keys) {
-    int lastIndex = prefixLength - 1;
+  /** Shortens the prefix until the scans have at most {@code maxPlanSize} columns and values. */
+  private List<PlanNode.Scan> createScans(Batch keys, long maxPlanSize) {
+    for (int length = prefixLength; length > 0; length--) {
+      List<PlanNode.Scan> scans = tryCreateSeeks(keys, length, maxPlanSize);
+      if (scans != null) {
+        return scans;
+      }
+    }
+    return List.of(createSinglePass(keys));
+  }
+
+  /**
+   * A scan seeks by equalities on leading columns, and a list or a range on the next one. Returns
+   * null if the scans exceed {@code maxPlanSize}.
+   */
+  private @Nullable List<PlanNode.Scan> tryCreateSeeks(Batch keys, int length, long maxPlanSize) {
     Map<List<@Nullable Object>, SortedSet<Object>> lastValuesByLeadingValues =
         new LinkedHashMap<>();
     Set<List<@Nullable Object>> prefixesUpToNull = new LinkedHashSet<>();
     for (int row = 0; row < keys.getRowCount(); row++) {
-      List<@Nullable Object> prefix = keys.getRow(row).subList(0, prefixLength);
+      List<@Nullable Object> prefix = keys.getRow(row).subList(0, length);
       if (prefix.contains(null)) {
         prefixesUpToNull.add(prefix.subList(0, prefix.indexOf(null) + 1));
       } else {
         lastValuesByLeadingValues
-            .computeIfAbsent(prefix.subList(0, lastIndex), _ -> new TreeSet<>(Values::compare))
+            .computeIfAbsent(prefix.subList(0, length - 1), _ -> new TreeSet<>(Values::compare))
             .add(requireNonNull(prefix.getLast()));
       }
+    }
+
+    Map<List<@Nullable Object>, List<List<Object>>> rangesByLeadingValues = new LinkedHashMap<>();
+    long seekCount = prefixesUpToNull.size();
+    long scanCount = seekCount;
+    for (Map.Entry<List<@Nullable Object>, SortedSet<Object>> entry :
+        lastValuesByLeadingValues.entrySet()) {
+      List<List<Object>> ranges = groupNearbyValues(entry.getValue());
+      rangesByLeadingValues.put(entry.getKey(), ranges);
+      long singleValueCount = ranges.stream().filter(range -> range.size() == 1).count();
+      seekCount += ranges.size();
+      scanCount +=
+          ranges.size() - singleValueCount + Math.ceilDiv(singleValueCount, getListLength());
+    }
+    if (seekCount > 1 && seekCount * SEEK_COST_ROWS > rowsPerTablet) {
+      return List.of(createSinglePass(keys));
+    }
+    if (seekCount > 1 && seekCount + scanCount * (columns.size() + 3L * length) > maxPlanSize) {
+      return null;
     }
 
     // A node cannot seek NULL, so it reads all rows with the values before it.
@@ -175,18 +213,15 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
     for (List<@Nullable Object> prefix : prefixesUpToNull) {
       scans.add(createSeek(prefix));
     }
-
-    long seekCount = scans.size();
-    for (Map.Entry<List<@Nullable Object>, SortedSet<Object>> entry :
-        lastValuesByLeadingValues.entrySet()) {
-      List<List<Object>> ranges = groupNearbyValues(entry.getValue());
-      seekCount += ranges.size();
-      if (seekCount > 1 && seekCount * SEEK_COST_ROWS > rowsPerTablet) {
-        return List.of(createSinglePass(keys));
-      }
-      addSeeks(entry.getKey(), ranges, scans);
+    for (Map.Entry<List<@Nullable Object>, List<List<Object>>> entry :
+        rangesByLeadingValues.entrySet()) {
+      addSeeks(entry.getKey(), entry.getValue(), scans);
     }
     return scans;
+  }
+
+  private int getListLength() {
+    return Math.clamp(rowsPerTablet / MIN_ROWS_PER_IN_VALUE, 1, MAX_IN_LIST_LENGTH);
   }
 
   private void addSeeks(
@@ -200,8 +235,7 @@ final class KeySeekPlan implements TabletScanner.PlanFactory {
         scans.add(createRangeSeek(leadingValues, range.getFirst(), range.getLast()));
       }
     }
-    int listLength = Math.clamp(rowsPerTablet / MIN_ROWS_PER_IN_VALUE, 1, MAX_IN_LIST_LENGTH);
-    for (List<Object> values : Lists.partition(singleValues, listLength)) {
+    for (List<Object> values : Lists.partition(singleValues, getListLength())) {
       scans.add(
           createSeek(leadingValues, ScanPlans.createCondition("in", columns, columnIndex, values)));
     }

@@ -14,6 +14,7 @@ import io.yardmaster.resultcache.delta.DeltaSource;
 import io.yardmaster.resultcache.view.ViewDefinition;
 import io.yardmaster.resultcache.view.ViewState;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,22 @@ final class CacheEntry {
     final CompletableFuture<Optional<EntryState>> state = new CompletableFuture<>();
     boolean isStored;
     long storedNanos;
+
+    /** The stored state, or the one whose rewrite is running. */
+    @Nullable EntryState retainedState;
+
+    private WeakReference<EntryState> comparedSuccessor = new WeakReference<>(null);
+    private long unsharedBytes;
+
+    /** Memoized, because each advance asks all versions. */
+    @SuppressWarnings("ReferenceEquality")
+    long getUnsharedBytes(EntryState ownState, EntryState successor) {
+      if (comparedSuccessor.get() != successor) {
+        comparedSuccessor = new WeakReference<>(successor);
+        unsharedBytes = ownState.getUnsharedBytes(successor);
+      }
+      return unsharedBytes;
+    }
   }
 
   private final EntryKey key;
@@ -127,7 +144,7 @@ final class CacheEntry {
     return hasAdvanced;
   }
 
-  /** Returns the bytes of the states, which is 0 until a build has finished. */
+  /** Returns the bytes of the newest state, which is 0 until a build has finished. */
   synchronized long getReservedBytes() {
     return reservedBytes;
   }
@@ -252,6 +269,7 @@ final class CacheEntry {
       if (newest == null) {
         return;
       }
+      rewritten.retainedState = newest.getValue().retainedState;
       versions.put(newest.getKey(), rewritten);
     }
     var _ =
@@ -287,6 +305,14 @@ final class CacheEntry {
   }
 
   synchronized void dropSupersededStates(long nowNanos) {
+    int versionCount = versions.size();
+    dropExpiredVersions(nowNanos);
+    if (versions.size() < versionCount) {
+      var _ = tryReserveStates(); // It only shrinks.
+    }
+  }
+
+  private void dropExpiredVersions(long nowNanos) {
     while (versions.size() > 1) {
       Version second = requireNonNull(versions.higherEntry(versions.firstKey())).getValue();
       long retentionNanos = isMaintained() ? SUPERSEDED_RETENTION.toNanos() : 0;
@@ -348,19 +374,55 @@ final class CacheEntry {
   }
 
   private void storeVersion(long number, Version version, @Nullable EntryState state) {
-    // The states of an entry share nearly all their memory.
-    long byteCount = state == null ? 0 : Math.max(1, state.getRetainedBytes());
-    if (state != null && memory.tryGrowTo(byteCount, 0)) {
-      memory.shrinkTo(byteCount);
-      reservedBytes = byteCount;
+    if (state != null) {
       version.isStored = true;
       version.storedNanos = services.clock().nanoTime();
-      dropSupersededStates(version.storedNanos);
-      return;
+      if (version.retainedState != null) {
+        // Older states would retain the large runs that this rewrite has replaced.
+        versions.headMap(number, false).clear();
+      }
+      version.retainedState = state;
+      dropExpiredVersions(version.storedNanos);
+      if (tryReserveStates()) {
+        return;
+      }
     }
+    boolean hadState = reservedBytes > 0;
     versions.headMap(number, true).clear();
-    if (versions.values().stream().noneMatch(later -> later.isStored)) {
-      dropStates(reservedBytes == 0 ? MissCause.FAILED_BUILD : MissCause.GAP);
+    if (versions.values().stream().noneMatch(later -> later.isStored) || !tryReserveStates()) {
+      dropStates(hadState ? MissCause.GAP : MissCause.FAILED_BUILD);
     }
+  }
+
+  /**
+   * Reserves the newest state, and what older ones do not share with their successors. Drops the
+   * older ones whose memory would evict entries. Returns false if the newest does not fit.
+   */
+  private boolean tryReserveStates() {
+    EntryState successor = null;
+    long byteCount = 0;
+    for (Map.Entry<Long, Version> entry : versions.descendingMap().entrySet()) {
+      EntryState state = entry.getValue().retainedState;
+      if (state == null) {
+        continue;
+      }
+      if (successor == null) {
+        byteCount = Math.max(1, state.getRetainedBytes());
+        if (!memory.tryGrowTo(byteCount, 0)) {
+          return false;
+        }
+        reservedBytes = byteCount;
+      } else {
+        long totalBytes = byteCount + entry.getValue().getUnsharedBytes(state, successor);
+        if (!memory.tryGrowTo(totalBytes, EntryStore.getHeadroomBytes(services.memory()))) {
+          versions.headMap(entry.getKey(), true).clear();
+          break;
+        }
+        byteCount = totalBytes;
+      }
+      successor = state;
+    }
+    memory.shrinkTo(byteCount);
+    return true;
   }
 }

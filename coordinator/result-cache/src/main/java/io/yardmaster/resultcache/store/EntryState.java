@@ -17,6 +17,13 @@ public sealed interface EntryState {
     };
   }
 
+  /** Returns the bytes that only this state retains beside {@code other} of the same entry. */
+  default long getUnsharedBytes(EntryState other) {
+    return this instanceof Maintained(ViewState view)
+        ? view.getUnsharedBytes(other.getViewState())
+        : getRetainedBytes();
+  }
+
   /** Requires a state of a {@link MaintainedDefinition}. */
   default ViewState getViewState() {
     return ((Maintained) this).view();

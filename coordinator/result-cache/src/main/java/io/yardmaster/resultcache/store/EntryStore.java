@@ -40,6 +40,11 @@ final class EntryStore {
     services.metrics().registerGauge("entries", () -> listStoredEntries().size());
   }
 
+  /** Returns how much of {@code memory} must stay free for no entry to be evicted. */
+  static long getHeadroomBytes(Budget memory) {
+    return (long) Math.ceil(memory.getLimit() * (1 - HIGH_WATERMARK));
+  }
+
   @Nullable CacheEntry findEntry(EntryKey key) {
     return entries.get(key);
   }

@@ -3,6 +3,8 @@ package io.yardmaster.resultcache.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.resultcache.view.ViewState;
@@ -95,14 +97,28 @@ final class EntryVerifier {
         .computeStates()
         .thenApply(
             scanned -> {
-              if (state.isConsistentWith(
-                  Iterables.getOnlyElement(scanned.values()).getViewState())) {
-                metrics.matchingVerifications.increment();
-              } else {
-                reportDifference(tablets);
-              }
+              compareStates(
+                  state, Iterables.getOnlyElement(scanned.values()).getViewState(), tablets);
               return true;
             });
+  }
+
+  /** Skips states that cannot be decoded within the memory for merges. */
+  private void compareStates(ViewState state, ViewState scanned, PartitionTablets tablets) {
+    Reservation memory =
+        new Reservation(environment.admission().getMemory(MemoryShare.CACHE_MERGES));
+    if (!memory.tryGrowTo(state.estimateWorkingBytes() + scanned.estimateWorkingBytes(), 0)) {
+      return;
+    }
+    try {
+      if (state.isConsistentWith(scanned)) {
+        metrics.matchingVerifications.increment();
+      } else {
+        reportDifference(tablets);
+      }
+    } finally {
+      memory.release();
+    }
   }
 
   private void reportDifference(PartitionTablets tablets) {

@@ -6,6 +6,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.resultcache.run.RowRanges;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
@@ -31,11 +32,30 @@ final class FirstRowsReader {
       List<Expr> rowColumns,
       Truncation truncation) {
     this.groups = groups;
-    this.rowColumns = rowColumns;
-    this.truncation = truncation;
-    filters.forEach(
-        filter ->
-            readers.add(ViewReader.forFirstRows(source, filter, groups, rowColumns, truncation)));
+    this.rowColumns = new ArrayList<>(rowColumns);
+    // -0 and 0 are one key, so without their signs an update from one to the other would cancel.
+    for (Expr column : rowColumns) {
+      if (Types.isFloatingPoint(column.type())) {
+        this.rowColumns.add(createNegativeZeroTest(column));
+      }
+    }
+    List<PlanNode.Sort.Key> order = new ArrayList<>(truncation.order());
+    order.addAll(SortedRun.listAscendingKeys(rowColumns.size(), this.rowColumns.size()));
+    this.truncation = new Truncation(order, truncation.limit(), truncation.reserve());
+    for (FilterSplit filter : filters) {
+      readers.add(
+          ViewReader.forFirstRows(source, filter, groups, this.rowColumns, this.truncation));
+    }
+  }
+
+  private static Expr createNegativeZeroTest(Expr column) {
+    Expr value = column.castTo(Types.DOUBLE);
+    Expr zero = Expressions.createConstant(0.0);
+    Expr angle = Expressions.createCall("atan2", value, Expressions.createConstant(-1.0));
+    return Expressions.createCall(
+        "and",
+        Expressions.createCall("equal", value, zero),
+        Expressions.createCall("less", angle, zero));
   }
 
   /** Returns {@code filters} without the rows in which {@code value} is NULL. */

@@ -5,7 +5,9 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.engine.operator.MemoryPool;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.resultcache.run.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +56,7 @@ public final class ViewState {
       List<Batch> removedRows, List<Batch> addedRows, MemoryPool memory) {
     RowLayout layout = definition.getLayout();
     List<Batch> changes = evaluateChanges(addedRows, memory);
+    int addedBatchCount = changes.size();
     for (Batch retracted :
         evaluateChanges(definition.isCumulative() ? List.of() : removedRows, memory)) {
       if (!layout.isInvertible()) {
@@ -64,6 +67,11 @@ public final class ViewState {
     if (changes.isEmpty()) {
       return this;
     }
+    // A group's key is that of its first row, so it would keep a sign that no row has any more.
+    if (changes.size() > addedBatchCount && Iterables.any(changes, this::hasNegativeZeroGroup)) {
+      return null;
+    }
+
     List<SortedRun> newRuns = new ArrayList<>(runs);
     long mergedRowCount = changes.stream().mapToLong(Batch::getRowCount).sum();
     while (!newRuns.isEmpty()
@@ -105,6 +113,20 @@ public final class ViewState {
     return retainedBytes;
   }
 
+  /** Returns the heap size of the rows that {@code other} does not share. */
+  public long getUnsharedBytes(ViewState other) {
+    long byteCount = 0;
+    for (SortedRun run : runs) {
+      byteCount += other.runs.contains(run) ? 0 : run.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns about the peak memory for decoding and merging all rows. */
+  public long estimateWorkingBytes() {
+    return new Compaction(definition, runs, /* includesBase= */ true).estimateWorkingBytes();
+  }
+
   /** Returns the number of stored rows, in which a recently changed group counts several times. */
   public long getRowCount() {
     return countRows(runs);
@@ -138,6 +160,18 @@ public final class ViewState {
     RowLayout layout = definition.getLayout();
     return layout.normalizeRows(
         definition.truncateRows(layout.mergeRows(SortedRun.readAllRows(runs))));
+  }
+
+  private boolean hasNegativeZeroGroup(Batch rows) {
+    for (int column = 0; column < definition.getLeadingKeyCount(); column++) {
+      Vector keys = rows.getColumn(column);
+      for (int row = 0; Types.isFloatingPoint(keys.getType()) && row < keys.size(); row++) {
+        if (!keys.isNull(row) && Double.compare(keys.getDouble(row), -0.0) == 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isLarge(SortedRun run) {

@@ -33,6 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeySeekPlanTest {
   private static final int BUCKET_COUNT = 3;
@@ -102,6 +104,22 @@ class KeySeekPlanTest {
 
     assertThat(plan.chooseNextPrefixLength(100)).isEqualTo(2);
     assertThat(plan.chooseNextPrefixLength(100_000)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 25000", "true, 100000000", "false, 100000000"})
+  void boundsTheScansOfManyKeys(boolean endsInNull, long rowCount) {
+    BatchBuilder builder = new BatchBuilder(ColumnRows.getTypes(COLUMNS));
+    for (long key = 0; key < 25_000; key++) {
+      builder.appendValues(key, endsInNull ? null : (Object) 0L, "text");
+    }
+    Batch keys = builder.build();
+    Table table = createTable(1);
+
+    KeySeekPlan plan = new KeySeekPlan(table, BUCKET_COUNT, rowCount, COLUMNS, keys, 0);
+
+    assertThat(plan.createPlan(plan.getBuckets()).size()).isLessThan(100);
+    assertThat(executePlan(plan, table, keys)).isEqualTo(toSet(keys));
   }
 
   private static KeySeekPlan createPlan(long rowCount, long... distributionValues) {

@@ -233,6 +233,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     ChannelFuture write = channel.writeAndFlush(response);
     write.addListener(
         _ -> {
+          reply.notifyWriteListener();
           if (write.isSuccess()) {
             exchange.state = State.REPLIED;
             processMessages();

@@ -27,8 +27,15 @@ public final class HttpReply {
   private final String contentType;
   private final byte[] body;
   private final Map<String, String> headers;
+  private final Runnable writeListener;
 
-  private HttpReply(int status, String contentType, byte[] body, Map<String, String> headers) {
+  private HttpReply(
+      int status,
+      String contentType,
+      byte[] body,
+      Map<String, String> headers,
+      Runnable writeListener) {
+    this.writeListener = writeListener;
     this.status = status;
     this.contentType = contentType;
     this.body = body;
@@ -37,7 +44,7 @@ public final class HttpReply {
 
   /** The caller must not modify {@code body} afterwards. */
   public static HttpReply ofBytes(int status, String contentType, byte[] body) {
-    return new HttpReply(status, contentType, body, Map.of());
+    return new HttpReply(status, contentType, body, Map.of(), () -> {});
   }
 
   public static HttpReply ofText(int status, String text) {
@@ -75,13 +82,22 @@ public final class HttpReply {
   }
 
   public HttpReply withStatus(int newStatus) {
-    return new HttpReply(newStatus, contentType, body, headers);
+    return new HttpReply(newStatus, contentType, body, headers, writeListener);
   }
 
   public HttpReply withHeader(String name, String value) {
     Map<String, String> allHeaders = new LinkedHashMap<>(headers);
     allHeaders.put(name, value);
-    return new HttpReply(status, contentType, body, allHeaders);
+    return new HttpReply(status, contentType, body, allHeaders, writeListener);
+  }
+
+  /** {@code listener} runs once the socket has taken the whole reply, or is closed. */
+  public HttpReply withWriteListener(Runnable listener) {
+    return new HttpReply(status, contentType, body, headers, listener);
+  }
+
+  void notifyWriteListener() {
+    writeListener.run();
   }
 
   /** For a route that has its reply at once. */

@@ -1,5 +1,6 @@
 package io.yardmaster.server.load;
 
+import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
@@ -21,7 +22,8 @@ public final class LoadRoutes {
       ClusterContext cluster,
       LoadService loads,
       ExpressionBinder binder,
-      SessionManager sessions) {
+      SessionManager sessions,
+      Admission admission) {
     ZoneId timeZone = cluster.settings().get(CoordinatorSettings.TIME_ZONE);
     new StreamLoadRoutes(
             cluster,
@@ -30,7 +32,7 @@ public final class LoadRoutes {
         .addRoutes(router, authentication);
     new TransactionRoutes(cluster, loads).addRoutes(router, authentication);
     new ConnectorRoutes(cluster.metadata(), cluster.health()).addRoutes(router, authentication);
-    HttpRoute query = authentication.requireUser(new QueryRoute(sessions));
+    HttpRoute query = authentication.requireUser(new QueryRoute(sessions, admission));
     router.addRoute("POST", "/api/query/default_cluster/{db}", query);
     router.addRoute("POST", "/api/query/internal/{db}", query);
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.TextMemory;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.sql.SqlLimits;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The command phase of one session. A reset or a change of user starts a new instance. */
 final class CommandProcessor implements AutoCloseable {
@@ -95,16 +97,7 @@ final class CommandProcessor implements AutoCloseable {
         responses.writeEndOfRows(getStatus());
       }
       case COM_STMT_PREPARE -> prepareStatement(QueryText.decode(payload, getCharacterSet()));
-      case COM_STMT_EXECUTE -> {
-        PreparedStatement statement = getPreparedStatement(payload.readIntLE());
-        executeStatement(
-            new StatementRequest(
-                statement.getText(),
-                statement.readParameters(payload, getCharacterSet()),
-                statement.getDatabase()),
-            RowFormat.BINARY,
-            0);
-      }
+      case COM_STMT_EXECUTE -> executePrepared(getPreparedStatement(payload.readIntLE()), payload);
       case COM_STMT_RESET -> {
         getPreparedStatement(payload.readIntLE()).discardLongData();
         writeOk();
@@ -114,9 +107,11 @@ final class CommandProcessor implements AutoCloseable {
           Optional.ofNullable(preparedStatements.get(payload.readIntLE()))
               .ifPresent(
                   statement -> statement.appendLongData(payload.readUnsignedShortLE(), payload));
-      case COM_STMT_CLOSE ->
-          Optional.ofNullable(preparedStatements.remove(payload.readIntLE()))
-              .ifPresent(PreparedStatement::close);
+      case COM_STMT_CLOSE -> {
+        Optional.ofNullable(preparedStatements.remove(payload.readIntLE()))
+            .ifPresent(PreparedStatement::close);
+        updateMaxPreparedLength();
+      }
       default ->
           throw new ProtocolException(
               MysqlError.UNKNOWN_COMMAND, "Command 0x%02X is not supported".formatted(command));
@@ -136,6 +131,7 @@ final class CommandProcessor implements AutoCloseable {
   public void close() {
     preparedStatements.values().forEach(PreparedStatement::close);
     preparedStatements.clear();
+    updateMaxPreparedLength();
     session.close();
   }
 
@@ -153,13 +149,49 @@ final class CommandProcessor implements AutoCloseable {
           "The text has %d statements, but the client has not enabled multiple statements",
           statements.size());
     }
+    int firstTrailingQueryIndex = statements.size();
+    while (firstTrailingQueryIndex > 0 && statements.get(firstTrailingQueryIndex - 1).isQuery()) {
+      firstTrailingQueryIndex--;
+    }
+    // Each of several statements has a copy of its text and tokens.
+    long copyCount = Math.min(statements.size(), 2);
     for (int index = 0; index < statements.size(); index++) {
+      if (index == firstTrailingQueryIndex) {
+        packets
+            .getCommandMemory()
+            .shrinkToQuery(
+                copyCount * query.text().sql().length(), copyCount * query.text().getTokenCount());
+      }
       query.checkEncoding(statements.get(index), getCharacterSet());
       executeStatement(
           session.createRequest(statements.get(index)),
           RowFormat.TEXT,
           index + 1 < statements.size() ? ResponseWriter.STATUS_MORE_RESULTS : 0);
     }
+  }
+
+  private void executePrepared(PreparedStatement statement, ByteBuf payload) {
+    long length = (long) statement.getTextLength() + payload.readableBytes();
+    // First, because the client does not repeat the parameter types after a rejection.
+    List<@Nullable Object> parameters = statement.readParameters(payload, getCharacterSet());
+    TextMemory memory = packets.getCommandMemory();
+    if (!memory.isReserved()) {
+      memory.reserveText(length);
+    }
+    SqlText text = statement.getText();
+    if (text.isQuery()) {
+      memory.shrinkToQuery(length, text.getTokenCount());
+    }
+    executeStatement(
+        new StatementRequest(text, parameters, statement.getDatabase()), RowFormat.BINARY, 0);
+  }
+
+  private void updateMaxPreparedLength() {
+    packets.setMaxPreparedLength(
+        preparedStatements.values().stream()
+            .mapToInt(PreparedStatement::getTextLength)
+            .max()
+            .orElse(0));
   }
 
   private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
@@ -187,6 +219,7 @@ final class CommandProcessor implements AutoCloseable {
             text,
             session.getState().getDatabase(),
             resources.admission().getMemory(MemoryShare.SESSION_STATE)));
+    updateMaxPreparedLength();
     responses.writePrepareOk(lastStatementId, text.parameterCount(), columns, getStatus());
   }
 

@@ -4,7 +4,7 @@ import com.google.common.base.Strings;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
 import io.yardmaster.admission.ConnectionLimiter;
-import io.yardmaster.admission.ResourceGroup;
+import io.yardmaster.admission.TextMemory;
 import io.yardmaster.statement.SqlSession;
 import io.yardmaster.statement.security.AuditLog;
 import io.yardmaster.statement.security.Identity;
@@ -42,7 +42,7 @@ final class MysqlConnection implements Runnable {
     this.resources = resources;
     this.connections = connections;
     this.packets =
-        new PacketChannel(channel, resources.admission().getQueue(ResourceGroup.STATEMENT_TEXT));
+        new PacketChannel(channel, new TextMemory(resources.admission(), /* user= */ ""));
     this.handshake = new Handshake(packets, resources, channel.remoteAddress().getAddress());
     this.responses = new ResponseWriter(packets, handshake);
     this.connectionId = resources.sessions().allocateConnectionId();
@@ -134,7 +134,7 @@ final class MysqlConnection implements Runnable {
   private void startSession(Identity identity, String database, CharacterSet characterSet) {
     findProcessor().ifPresent(CommandProcessor::close);
     SqlSession session = resources.sessions().openSession(connectionId, identity, channel::close);
-    packets.setUser(identity.user());
+    packets.getCommandMemory().setUser(identity.user());
     session.getState().setCharacterSet(characterSet);
     responses.setCharacterSet(characterSet);
     boolean allowsMultipleStatements =

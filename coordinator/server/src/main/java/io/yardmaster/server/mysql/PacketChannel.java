@@ -5,35 +5,27 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
-import io.yardmaster.admission.AdmissionQueue;
-import io.yardmaster.admission.Permit;
-import io.yardmaster.common.Futures;
+import io.yardmaster.admission.TextMemory;
 import io.yardmaster.common.YardmasterException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** Blocking packet input and output for one connection's thread. */
 final class PacketChannel implements AutoCloseable {
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final Duration PAYLOAD_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_UNRESERVED_LENGTH = 16 << 10;
-
-  /** The heap that tokens and syntax trees take for each byte of a long INSERT. */
-  private static final int HEAP_BYTES_PER_COMMAND_BYTE = 64;
 
   private final Channel channel;
   private final ChannelInput input;
-  private final AdmissionQueue commandMemory;
+  private final TextMemory commandMemory;
   private Duration writeTimeout = PAYLOAD_TIMEOUT;
   private ChannelFuture lastWrite;
   private ByteBuf output = Unpooled.buffer(INITIAL_BUFFER_BYTES);
   private int packetStart;
   private int sequenceId;
-  private String user = "";
-  private @Nullable Permit payloadPermit;
+  private int maxPreparedLength;
 
-  PacketChannel(Channel channel, AdmissionQueue commandMemory) {
+  PacketChannel(Channel channel, TextMemory commandMemory) {
     this.channel = channel;
     this.input = new ChannelInput(channel);
     this.commandMemory = commandMemory;
@@ -41,9 +33,13 @@ final class PacketChannel implements AutoCloseable {
     channel.pipeline().addLast(input);
   }
 
-  /** Names the user whose fair share the later payloads count in. */
-  void setUser(String newUser) {
-    user = newUser;
+  TextMemory getCommandMemory() {
+    return commandMemory;
+  }
+
+  /** A long packet may execute a prepared statement, whose text then needs memory too. */
+  void setMaxPreparedLength(int length) {
+    maxPreparedLength = length;
   }
 
   void setWriteTimeout(Duration timeout) {
@@ -59,7 +55,7 @@ final class PacketChannel implements AutoCloseable {
    * consumed, because clients read the error only after they have sent all of it.
    */
   ByteBuf readPacket(int maxLength, Duration idleTimeout) {
-    releaseReservation();
+    commandMemory.close();
     int length = readHeader(idleTimeout);
     try {
       admitPayload(length, maxLength);
@@ -112,7 +108,7 @@ final class PacketChannel implements AutoCloseable {
 
   @Override
   public void close() {
-    releaseReservation();
+    commandMemory.close();
     // Closing discards what the socket has not taken yet.
     lastWrite.awaitUninterruptibly(writeTimeout.toMillis());
     channel.close();
@@ -131,10 +127,8 @@ final class PacketChannel implements AutoCloseable {
           MysqlError.PACKET_TOO_LARGE,
           "The packet exceeds the limit of %d bytes".formatted(maxLength));
     }
-    if (length > MAX_UNRESERVED_LENGTH) {
-      payloadPermit =
-          commandMemory.requestPermit(user, (long) length * HEAP_BYTES_PER_COMMAND_BYTE);
-      Futures.await(payloadPermit.getGrant());
+    if (TextMemory.needsReservation(length)) {
+      commandMemory.reserveText(length + maxPreparedLength);
     }
   }
 
@@ -145,13 +139,6 @@ final class PacketChannel implements AutoCloseable {
       length = readHeader(PAYLOAD_TIMEOUT);
     }
     input.skipBytes(length, PAYLOAD_TIMEOUT);
-  }
-
-  private void releaseReservation() {
-    if (payloadPermit != null) {
-      payloadPermit.close();
-      payloadPermit = null;
-    }
   }
 
   private void splitPacket(int length) {

@@ -42,6 +42,10 @@ final class PreparedStatement implements AutoCloseable {
     memory.reserve(getRetainedBytes());
   }
 
+  int getTextLength() {
+    return sql.length();
+  }
+
   SqlText getText() {
     return SqlText.tokenize(sql);
   }

@@ -60,6 +60,7 @@ final class ResponseWriter {
 
     @Override
     public void acceptColumns(List<ResultColumn> columns) {
+      packets.getCommandMemory().beginResult();
       types = columns.stream().map(column -> ColumnType.fromColumn(column, characterSet)).toList();
       WireFormat.writeLength(packets.beginPacket(), columns.size());
       packets.endPacket();

@@ -66,7 +66,7 @@ public final class PlannerExpressionBinder implements ExpressionBinder {
             .insertCasts(parser.parseExpression(SqlText.tokenize(sql)));
     Expr expression =
         strict ? StrictChecks.compileWithChecks(typed, compiler) : compiler.apply(typed);
-    PlanCost.estimate(expression, columns.size()).checkLimits();
+    PlanCost.estimate(expression, columns.size()).checkLimits(PlanCost.MAX_MEMORY_BYTES);
     return expression;
   }
 

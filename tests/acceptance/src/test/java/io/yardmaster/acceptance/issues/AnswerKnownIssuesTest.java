@@ -1,11 +1,9 @@
 package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
-import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -254,56 +252,6 @@ class AnswerKnownIssuesTest {
   void keepsPrecisionOfQuotientFromDerivedTable() {
     assertAnswer(
         "SELECT round(share * 90000.00, 2) FROM (SELECT 1.0 / 250000.0 AS share) s", "0.36");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CACHE-4: a top-groups query exceeds its memory limit once it is cached",
-      withExceptions = KnownIssueError.class)
-  void answersCachedTopGroupsWithinMemoryOfScan() {
-    database.executeSql(
-        "CREATE TABLE scans (day INT, k VARCHAR(80), weight INT NOT NULL) DUPLICATE KEY(day) PARTITION BY RANGE(day) (FROM (0) TO (24) INTERVAL 1) DISTRIBUTED BY HASH(k) BUCKETS 3",
-        "INSERT INTO scans SELECT number % 24, lpad(number, 64, '0'), number FROM numbers('number' = '120000')");
-    String query = "SELECT sum(weight) FROM scans GROUP BY day, k ORDER BY 1 DESC, k LIMIT 1";
-    String memoryLimit = "SET exec_mem_limit = 8388608";
-    assertThat(database.executeSql(memoryLimit, "SET enable_result_cache = false", query))
-        .containsExactly("119999");
-    database.waitUntilCached(query, 24);
-
-    assertCorrectBehavior(
-        () -> assertThat(database.trySql(memoryLimit, query)).containsExactly("119999"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CACHE-6: a cached plan has the column names of another query",
-      withExceptions = KnownIssueError.class)
-  void namesColumnByItsOwnLiteral() {
-    String source = " FROM %s.shipments".formatted(database.name());
-    // Another test's DDL can invalidate the plan between the two queries.
-    List<String> columnNames = new ArrayList<>();
-    for (int attempt = 0; attempt < 10; attempt++) {
-      database.client().executeSql("SELECT weight * 0.5" + source);
-      columnNames.addAll(
-          database.client().executeSql("SELECT weight * .5" + source).getFirst().keySet());
-    }
-
-    assertCorrectBehavior(() -> assertThat(columnNames).containsOnly("weight * .5"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CACHE-7, RB10: cached top rows miss an update from -0 to 0",
-      withExceptions = KnownIssueError.class)
-  void updatesSignOfZeroInCachedTopRows() {
-    database.executeSql("CREATE TABLE velocities (k INT, east DOUBLE) UNIQUE KEY(k)" + ONE_BUCKET);
-    database.loadRows("velocities", joinRange(100, "\n", index -> index + ",-0.0"));
-    String query =
-        "SELECT atan2(east, -20) > 0 FROM (SELECT * FROM velocities ORDER BY k LIMIT 1) first_rows";
-    database.waitUntilCached(query, 1);
-    database.loadRows("velocities", "0,0.0");
-
-    assertAnswer(query, "1");
   }
 
   private static void assertAnswer(String query, String... expectedRows) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expressions that would exhaust a node, and the large ones of real tools that must still run. */
 class ExpressionLimitTest {
@@ -86,6 +87,28 @@ class ExpressionLimitTest {
         .contains(MEMORY_LIMIT);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date_format(a,'%Y-%m-%d')",
+        "time(a)",
+        "timediff(a,b)",
+        "unix_timestamp(date_format(a,'%Y-%m-%d %H:00:00'))",
+        "date(concat(year(a),'-',month(a),'-01'))"
+      })
+  void loadsRealisticExpression(String expression) {
+    Map<String, String> headers = Map.of("columns", "id, a, b, s = " + expression);
+    String row = "9999\t2026-03-05 12:00:00\t2026-03-05 10:00:00";
+
+    assertThat(
+            TestCluster.getShared()
+                .getClient(0)
+                .sendStreamLoad(DATABASE.name(), "t", headers, row)
+                .path("Message")
+                .asText())
+        .isEqualTo("OK");
+  }
+
   static Stream<String> listRealisticSelectLists() {
     return Stream.of(
         nestTerm("if(id = #, concat(upper(s), ' - ', s), $)", 55),
@@ -96,6 +119,10 @@ class ExpressionLimitTest {
             .formatted(repeatTerm("WHEN lower(s) REGEXP '^a#[0-9]{2}' THEN 'group #'", 300, " ")),
         repeatTerm("s LIKE '%keyword #%'", 1_000, " OR "),
         repeatTerm("json_extract(s, '$.field#')", 500, ","),
+        repeatTerm("hour(s) = #", 24, ","),
+        "timediff(s, upper(s)), timediff(lower(s), s) > '00:30:00'",
+        nestTerm(
+            "regexp_replace($, '[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}', '<uuid>')", 20),
         "locate(s, concat(repeat(' ', id), s))");
   }
 
