@@ -26,9 +26,9 @@ final class ExecutableComments {
 
   private ExecutableComments() {}
 
-  /** Returns {@code sql} without the delimiters of the comments that apply to this server. */
+  /** Returns {@code sql} without the delimiters of the comments that apply to this server. The same pass marks {@link DashComments}, because either kind can contain the other. */
   static String removeDelimiters(String sql) {
-    if (!sql.contains(START)) {
+    if (!sql.contains(START) && !DashComments.mayContainComment(sql)) {
       return sql;
     }
     char[] result = sql.toCharArray();
@@ -53,6 +53,9 @@ final class ExecutableComments {
         checkClosed(openComment);
         openComment = start.toMatchResult();
         input.seek(codePointIndex + start.group().length());
+      } else if (DashComments.startsComment(sql, offset)) {
+        DashComments.MARKER.getChars(0, DashComments.MARKER.length(), result, offset);
+        input.seek(codePointIndex + sql.codePointCount(offset, DashComments.findEnd(sql, offset)));
       } else {
         var _ = lexer.nextToken();
       }

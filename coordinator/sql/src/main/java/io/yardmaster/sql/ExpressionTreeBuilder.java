@@ -1,5 +1,8 @@
 package io.yardmaster.sql;
 
+import io.yardmaster.sql.tree.SortItem;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
 import static java.util.Objects.requireNonNull;
@@ -354,6 +357,7 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
       throw Syntax.createSyntaxError(context.from.start, name + " takes no FROM argument");
     }
     List<SqlExpression> arguments = visitAll(context.expressionList().expression());
+    List<SortItem> orderBy = resolvePositions(name, queries.buildSortItems(context.orderBy()), arguments);
     if (context.separator != null && arguments.size() > 1) {
       arguments = new ArrayList<>(List.of(new Call("concat", arguments)));
     }
@@ -362,7 +366,24 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
         name,
         name.equals("trim") && context.from != null ? arguments.reversed() : arguments,
         SyntaxTreeBuilder.isDistinct(context.setQuantifier()),
-        queries.buildSortItems(context.orderBy()));
+        orderBy);
+  }
+
+  /** As in MySQL, an integer in the ORDER BY of a call is the position of one of its arguments. */
+  private static List<SortItem> resolvePositions(String function, List<SortItem> keys, List<SqlExpression> arguments) {
+    List<SortItem> resolved = new ArrayList<>();
+    for (SortItem key : keys) {
+      if (!(key.expression() instanceof Constant(Long position, _))) {
+        resolved.add(key);
+      } else if (position >= 1 && position <= arguments.size()) {
+        resolved.add(new SortItem(arguments.get(position.intValue() - 1), key.descending(), key.nullsFirst()));
+      } else {
+        throw new YardmasterException(
+            ErrorCode.COLUMN_NOT_FOUND,
+            "Unknown column '%d' in the ORDER BY of %.100s, expected a position from 1 to %d".formatted(position, function, arguments.size()));
+      }
+    }
+    return resolved;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.yardmaster.sql;
 
+import java.util.regex.Pattern;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
@@ -23,12 +24,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of one statement to syntax trees. Not thread-safe. */
 public final class SyntaxTreeBuilder {
+  /** Kinds of join, here or in other dialects, whose words are also valid names. */
+  private static final Pattern JOIN_KIND = Pattern.compile("(?i)ANTI|SEMI|ASOF|ANY|POSITIONAL|PASTE");
+
+  private static final Pattern JOIN_START = Pattern.compile("(?i)JOIN|INNER|CROSS|LEFT|RIGHT|FULL|NATURAL");
+
   private final SqlText text;
+  private final boolean isStored;
   private final ExpressionTreeBuilder expressions;
   private int depth;
   private long windowTokenCount;
 
   public SyntaxTreeBuilder(SqlText text) {
+    this(text, /* isStored= */ false);
+  }
+
+  /** Stored text must stay readable, so it is exempt from checks that an earlier version lacked. */
+  SyntaxTreeBuilder(SqlText text, boolean isStored) {
+    this.isStored = isStored;
     this.text = text;
     this.expressions = new ExpressionTreeBuilder(text, this);
   }
@@ -161,7 +174,21 @@ public final class SyntaxTreeBuilder {
     return context == null ? null : decodeIdentifier(context);
   }
 
-  private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext context) {
+  /** As an alias, the ANTI of {@code a ANTI JOIN b} would leave an inner join. */
+  private @Nullable String decodeTableAlias(SqlParser.@Nullable IdentifierContext context) {
+    if (context != null && !isStored && JOIN_KIND.matcher(context.getText()).matches()) {
+      int index = context.start.getTokenIndex();
+      if (!text.tokens().get(index - 1).getText().equalsIgnoreCase("AS")
+          && JOIN_START.matcher(text.tokens().get(index + 1).getText()).matches()) {
+        throw Syntax.createSyntaxError(
+            context.start,
+            "unsupported kind of join; SEMI and ANTI must follow LEFT or RIGHT, and an alias of this name must follow AS");
+      }
+    }
+    return decodeAlias(context);
+  }
+
+private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext context) {
     if (context instanceof SqlParser.GroupingKeysContext list) {
       List<SqlExpression> keys = buildExpressions(list.expressionList());
       return list.rollup == null ? List.of(keys) : expandRollup(keys);
@@ -255,11 +282,11 @@ public final class SyntaxTreeBuilder {
           new TableReference.NamedTable(
               decodeName(table.qualifiedName()),
               decodeIdentifiers(table.partitions),
-              decodeAlias(table.identifier()));
+              decodeTableAlias(table.identifier()));
       case SqlParser.DerivedRelationContext table ->
           new TableReference.DerivedTable(
               buildQuery(table.query()),
-              decodeAlias(table.identifier()),
+              decodeTableAlias(table.identifier()),
               decodeIdentifiers(table.identifierList()));
       case SqlParser.LateralViewContext view ->
           new TableReference.LateralView(
@@ -276,7 +303,7 @@ public final class SyntaxTreeBuilder {
               function.STRING_LITERAL().stream()
                   .<SqlExpression>map(literal -> text.decodeArgument(literal.getSymbol()))
                   .toList(),
-              decodeAlias(function.alias));
+              decodeTableAlias(function.alias));
       default -> buildCrossJoins(((SqlParser.NestedRelationContext) context).joinedRelation());
     };
   }

@@ -30,7 +30,12 @@ final class WindowTreeBuilder {
     while (ancestor != null
         && !(ancestor instanceof SqlParser.SelectContext)
         && !(ancestor instanceof SqlParser.NamedWindowContext)) {
-      ancestor = ancestor.getParent();
+      ancestor =
+          ancestor instanceof SqlParser.OrderByContext
+                  && ancestor.getParent() instanceof SqlParser.QueryContext query
+                  && query.queryTerm() instanceof SqlParser.SelectTermContext term
+              ? term.select()
+              : ancestor.getParent();
     }
     if (ancestor instanceof SqlParser.SelectContext select) {
       for (SqlParser.NamedWindowContext definition : select.namedWindow()) {

@@ -1,5 +1,7 @@
 package io.yardmaster.planner.binder;
 
+import java.util.HashSet;
+import com.google.common.collect.Iterables;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
@@ -69,6 +71,9 @@ final class AggregationBinder {
     }
     firstAggregateColumn = keys.getExpressions().size() + (groupingSets.size() > 1 ? 1 : 0);
     List<Expr> values = calls.stream().map(call -> bindCall((SqlExpression.Call) call)).toList();
+    if (groupingSets.size() > 1) {
+      bindRepeatedConstantKeys(sets);
+    }
     if (aggregateColumns.isEmpty() && groupingSets.contains(Set.<Integer>of())) {
       // Calcite does not allow an operator without columns.
       var _ = addAggregate(new AggregateExpression(AggregateCall.Kind.COUNT));
@@ -87,7 +92,31 @@ final class AggregationBinder {
     }
   }
 
-  private Expr bindKey(SqlExpression key) {
+  /** Binds the items that repeat a key such as curdate(), so that a set without it makes them NULL. */
+  private void bindRepeatedConstantKeys(List<List<SqlExpression>> sets) {
+    ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY);
+    Set<Expr> constantKeys = new HashSet<>();
+    for (SqlExpression key : Iterables.concat(sets)) {
+      if (isConstant(key) && selectList.findItemByPosition(key, Clause.GROUP_BY) == null) {
+        constantKeys.add(binder.bindExpression(key));
+      }
+    }
+    for (SelectList.Item item : selectList.items()) {
+      if (!constantKeys.isEmpty()
+          && isConstant(item.expression())
+          && constantKeys.contains(binder.bindExpression(item.expression()))) {
+        var _ = binder.bindSelectItem(item);
+      }
+    }
+  }
+
+  private static boolean isConstant(SqlExpression expression) {
+    return !SyntaxTrees.addsColumns(expression)
+        && SyntaxTrees.findOutermost(expression, part -> part instanceof SqlExpression.ColumnName || isGroupFunction(part))
+            .isEmpty();
+  }
+
+private Expr bindKey(SqlExpression key) {
     ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY, selectList);
     SelectList.Item item = selectList.findItemByPosition(key, Clause.GROUP_BY);
     return Coercions.ensureType(

@@ -67,7 +67,7 @@ final class BindingContext {
   /** Tokenizes twice, so that a statement holds no tokens while it waits for their memory. */
   Query parseView(String queryText) {
     session.reserveViewMemory(InsertRows.countTreeTokens(SqlText.tokenizeStored(queryText)));
-    return parser.parseQuery(SqlText.tokenizeStored(queryText));
+    return parser.parseStoredQuery(SqlText.tokenizeStored(queryText));
   }
 
   /** Looks a relation up, and records that the plan depends on the result. */

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import org.jspecify.annotations.Nullable;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
 
@@ -30,11 +31,19 @@ final class ExpressionBinder {
   private final SelectList aliases;
   private final BindingContext context;
 
+  /** Whether names mean what they do in GROUP BY, so that the result can be compared with its keys. */
+  private final boolean bindsAsGroupKey;
+
   ExpressionBinder(QueryBlock block, Clause clause) {
     this(block, clause, SelectList.EMPTY);
   }
 
   ExpressionBinder(QueryBlock block, Clause clause, SelectList aliases) {
+    this(block, clause, aliases, /* bindsAsGroupKey= */ false);
+  }
+
+  private ExpressionBinder(QueryBlock block, Clause clause, SelectList aliases, boolean bindsAsGroupKey) {
+    this.bindsAsGroupKey = bindsAsGroupKey;
     this.block = block;
     this.clause = clause;
     this.aliases = aliases;
@@ -82,6 +91,10 @@ final class ExpressionBinder {
     if (boundValue != null) {
       return boundValue;
     }
+    Expr keyColumn = tryBindGroupKey(expression);
+    if (keyColumn != null) {
+      return keyColumn;
+    }
     Expr value =
         switch (expression) {
           case SqlExpression.Argument argument -> bindArgument(argument);
@@ -107,7 +120,40 @@ final class ExpressionBinder {
     return value;
   }
 
-  SubqueryBinder createSubqueryBinder() {
+  /**
+   * Returns the column of the group key that {@code expression} repeats, if matching the keys
+   * afterwards could miss it: an alias may shadow one of its columns, or an implicit conversion
+   * may turn it into another key.
+   */
+  private @Nullable Expr tryBindGroupKey(SqlExpression expression) {
+    if (bindsAsGroupKey
+        || !block.isGrouped()
+        || !(block.hasNestedGroupKeys() || containsAlias(expression))
+        || SyntaxTrees.addsColumns(expression)) {
+      return null;
+    }
+    try {
+      return block.findGroupKeyColumn(
+          new ExpressionBinder(block, clause, aliases, /* bindsAsGroupKey= */ true).bindPart(expression));
+    } catch (YardmasterException _) {
+      return null; // It may be valid only over the aliases. Otherwise the caller fails too.
+    }
+  }
+
+  private boolean containsAlias(SqlExpression expression) {
+    return !aliases.items().isEmpty()
+        && !SyntaxTrees.findOutermost(
+                expression,
+                part -> part instanceof SqlExpression.ColumnName(List<String> name) && !findAliases(name).isEmpty())
+            .isEmpty();
+  }
+
+  private List<SelectList.Item> findAliases(List<String> name) {
+    context.getLimits().countNameLookup(aliases.items().size());
+    return aliases.findItems(name);
+  }
+
+SubqueryBinder createSubqueryBinder() {
     return new SubqueryBinder(block, clause, this);
   }
 
@@ -127,13 +173,12 @@ final class ExpressionBinder {
 
   /** A column of the FROM clause precedes an alias, unless grouping has made it unavailable. */
   private Expr bindColumn(List<String> name) {
-    context.getLimits().countNameLookup(aliases.items().size());
-    List<SelectList.Item> items = aliases.findItems(name);
+    List<SelectList.Item> items = findAliases(name);
     Field field =
         items.size() == 1 && repeatsColumnOfSameName(items.getFirst())
             ? null
             : block.findField(name);
-    if (!items.isEmpty() && (field == null || prefersAliasTo(field))) {
+    if (!items.isEmpty() && (field == null || (!bindsAsGroupKey && prefersAliasTo(field)))) {
       return bindSelectItem(requireNonNull(aliases.findItem(name)));
     }
     if (field != null) {

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -56,17 +57,19 @@ record Field(
         : new ColumnReference(index, type);
   }
 
-  boolean matchesQualifier(List<String> prefix) {
+  
+
+  boolean matchesQualifier(List<String> prefix, BiPredicate<String, String> areEqual) {
     if (prefix.isEmpty()) {
       return visibility != Visibility.QUALIFIED_ONLY;
     }
     if (prefix.size() == 3 && prefix.getFirst().equalsIgnoreCase(TableBinder.CATALOG_NAME)) {
-      return matchesQualifier(prefix.subList(1, 3));
+      return matchesQualifier(prefix.subList(1, 3), areEqual);
     }
     int offset = qualifier.size() - prefix.size();
     return offset >= 0
         && IntStream.range(0, prefix.size())
-            .allMatch(index -> prefix.get(index).equalsIgnoreCase(qualifier.get(offset + index)));
+            .allMatch(index -> areEqual.test(prefix.get(index), qualifier.get(offset + index)));
   }
 
   Field mapValue(UnaryOperator<Expr> mapping) {
@@ -75,10 +78,15 @@ record Field(
 
   /** Returns the one of {@code fields} that {@code name} denotes, or null if none does. */
   static @Nullable Field findField(List<Field> fields, List<String> name) {
+    return findField(fields, name, String::equalsIgnoreCase);
+  }
+
+  /** {@code areEqual} compares the parts of qualifiers. */
+  static @Nullable Field findField(List<Field> fields, List<String> name, BiPredicate<String, String> areEqual) {
     List<String> prefix = name.subList(0, name.size() - 1);
     Field match = null;
     for (Field field : fields) {
-      if (field.name.equalsIgnoreCase(name.getLast()) && field.matchesQualifier(prefix)) {
+      if (field.name.equalsIgnoreCase(name.getLast()) && field.matchesQualifier(prefix, areEqual)) {
         if (match != null) {
           throw createAmbiguityError(String.join(".", name));
         }

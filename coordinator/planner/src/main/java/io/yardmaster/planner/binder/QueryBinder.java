@@ -88,7 +88,12 @@ final class QueryBinder {
     RelNode result = distinguishCopies.apply(inputs.getFirst());
     List<Expr> conjuncts =
         Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result));
-    for (RelNode input : inputs.subList(1, inputs.size())) {
+    List<RelNode> rightInputs = inputs.subList(1, inputs.size());
+    if (operation.all() && type == JoinRelType.ANTI) {
+      // Numbered separately, each operand would remove the same copies.
+      rightInputs = List.of(algebra.createUnionAll(rightInputs));
+    }
+    for (RelNode input : rightInputs) {
       context.getLimits().countJoin();
       RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input);
       result = algebra.createJoin(type, result, right, conjuncts);

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -43,6 +44,7 @@ final class QueryBlock {
   private List<Field> fields;
   private @Nullable RelNode node;
   private boolean isGrouped;
+private boolean hasNestedGroupKeys;
 
   QueryBlock(BindingContext context, Scope scope, Relation input) {
     this(context, scope, input.fields());
@@ -91,14 +93,25 @@ final class QueryBlock {
 
   @Nullable Field findField(List<String> name) {
     context.getLimits().countNameLookup(fields.size());
-    Field field = Field.findField(fields, name);
+    Field field = Field.findField(fields, name, getQualifierEquality(name.subList(0, name.size() - 1)));
     if (field != null) {
       referencedFields.add(field);
     }
     return field;
   }
 
-  /** Returns the fields that {@link #findField} has found. */
+  /** Table names differ by case, so {@code qualifier} ignores it only if no visible table has its spelling. */
+  BiPredicate<String, String> getQualifierEquality(List<String> qualifier) {
+    for (QueryBlock block = this; block != null; block = block.scope.outerBlock()) {
+      if (block.fields.stream().anyMatch(field -> field.matchesQualifier(qualifier, String::equals))) {
+        return String::equals;
+      }
+      context.getLimits().countNameLookup(block.fields.size());
+    }
+    return String::equalsIgnoreCase;
+  }
+
+/** Returns the fields that {@link #findField} has found. */
   Set<Field> getReferencedFields() {
     return referencedFields;
   }
@@ -141,6 +154,19 @@ final class QueryBlock {
         groupKeyColumns.put(key, columns.get(index));
       }
     }
+    Set<Expr> keySet = Set.copyOf(keys);
+    hasNestedGroupKeys =
+        keys.stream()
+            .anyMatch(key -> Expressions.containsNode(key, part -> !part.equals(key) && keySet.contains(part)));
+  }
+
+  /** Returns whether one group key is a part of another. */
+  boolean hasNestedGroupKeys() {
+    return hasNestedGroupKeys;
+  }
+
+  @Nullable Expr findGroupKeyColumn(Expr key) {
+    return groupKeyColumns.get(key);
   }
 
   boolean isGrouped() {

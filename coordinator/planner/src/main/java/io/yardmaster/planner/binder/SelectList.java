@@ -1,5 +1,6 @@
 package io.yardmaster.planner.binder;
 
+import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.Syntax;
@@ -44,8 +45,9 @@ record SelectList(List<SelectList.Item> items) {
 
   private static List<Item> expandStar(List<String> qualifier, QueryBlock block) {
     List<Item> items = new ArrayList<>();
+    BiPredicate<String, String> areEqual = block.getQualifierEquality(qualifier);
     for (Field field : block.getFields()) {
-      if (field.matchesQualifier(qualifier) && field.visibility() != Field.Visibility.NOT_IN_STAR) {
+      if (field.matchesQualifier(qualifier, areEqual) && field.visibility() != Field.Visibility.NOT_IN_STAR) {
         // The name may be ambiguous, so it is bound here and never looked up.
         SqlExpression name = new SqlExpression.ColumnName(List.of(field.name()));
         block.setBoundValue(name, field.value());

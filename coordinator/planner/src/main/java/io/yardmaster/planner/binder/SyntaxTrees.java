@@ -21,7 +21,15 @@ final class SyntaxTrees {
     return !findSubqueries(expression).isEmpty();
   }
 
-  static List<SqlExpression> findSubqueries(SqlExpression expression) {
+  /** Returns whether binding {@code expression} appends columns to its block, apart from aggregates. */
+  static boolean addsColumns(SqlExpression expression) {
+    return !findOutermost(
+            expression,
+            part -> isSubquery(part) || part instanceof SqlExpression.WindowCall || ExpressionBinder.isRandomCall(part))
+        .isEmpty();
+  }
+
+static List<SqlExpression> findSubqueries(SqlExpression expression) {
     return findOutermost(expression, SyntaxTrees::isSubquery);
   }
 

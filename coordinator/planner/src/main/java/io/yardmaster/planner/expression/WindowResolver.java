@@ -130,7 +130,7 @@ public final class WindowResolver {
     List<Expr> arguments = aggregate.arguments();
     AggregateCall call =
         new AggregateCall(
-            aggregate.kind(), listIndexes(arguments), false, List.of(), aggregate.getType());
+            aggregate.kind(), listIndexes(arguments), aggregate.distinct(), List.of(), aggregate.getType());
     return addCall(new WindowCall.Aggregation(call, frame), arguments);
   }
 

@@ -18,4 +18,9 @@ public record Query(
   public Query(QueryBody body) {
     this(List.of(), body, List.of(), null, null);
   }
+
+  /** Returns whether a LIMIT applies to the whole result, also from inside parentheses. */
+  public boolean hasLimit() {
+    return limit != null || (body instanceof Query nested && nested.hasLimit());
+  }
 }

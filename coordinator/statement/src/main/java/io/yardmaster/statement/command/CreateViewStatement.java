@@ -1,5 +1,6 @@
 package io.yardmaster.statement.command;
 
+import io.yardmaster.statement.session.VariableHints;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -47,7 +48,8 @@ public record CreateViewStatement(StatementContext context, QueryRunner queries)
                     .toList())
             .setComment(Clauses.decodeComment(statement.commentClause()))
             .build();
-    // Planned as the user's own query, which checks SELECT_PRIV on its tables.
+    VariableHints.checkViewQuery(view.getQueryText());
+// Planned as the user's own query, which checks SELECT_PRIV on its tables.
     checkViewColumns(view, queries.planQuery(context, statement.query()).columns());
     Errors.ignoreErrorsIf(
         statement.ifNotExists() != null,

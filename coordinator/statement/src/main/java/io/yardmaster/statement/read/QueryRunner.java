@@ -47,7 +47,7 @@ public final class QueryRunner {
     long selectLimit = context.getVariables().getInteger(SystemVariables.SQL_SELECT_LIMIT);
     if (selectLimit != Long.MAX_VALUE) {
       Query query = parser.parseQuery(context.getText());
-      if (query.limit() == null) {
+      if (!query.hasLimit()) {
         return planQuery(
             context,
             new Query(

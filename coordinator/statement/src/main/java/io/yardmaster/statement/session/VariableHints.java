@@ -1,18 +1,26 @@
 package io.yardmaster.statement.session;
 
+import org.antlr.v4.runtime.misc.Interval;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
+import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.grammar.SqlLexer;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.misc.Interval;
 
-/** Finds SET_VAR hints. To the lexer they are comments, so they lie in the gaps between tokens. */
-final class VariableHints {
+/** Finds SET_VAR hints, in the block comments that start with a plus sign and lie in no other comment. */
+public final class VariableHints {
   private static final int MAX_LENGTH = 4_096;
   private static final String HINT_START = "/*+";
-  private static final Pattern SET_VAR = Pattern.compile("(?i)\\bSET_VAR\\s*+\\(([^()]*+)\\)");
+  private static final String HINT_END = "*/";
+
+  /** The variables whose values change the result of a query. */
+  private static final List<SystemVariable> RESULT_VARIABLES =
+      List.of(SystemVariables.TIME_ZONE, SystemVariables.SQL_SELECT_LIMIT);
 
   private VariableHints() {}
 
@@ -23,20 +31,55 @@ final class VariableHints {
     if (!sql.contains(HINT_START)) {
       return "";
     }
-    SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
+    SqlLexer lexer =
+        new SqlLexer(CharStreams.fromString(sql)) {
+          // Returns white space and comments as tokens.
+          @Override
+          public void skip() {}
+        };
     StringJoiner assignments = new StringJoiner(", ");
-    int gapStart = 0;
-    Token token;
-    do {
-      token = lexer.nextToken();
-      String gap =
-          lexer.getInputStream().getText(new Interval(gapStart, token.getStartIndex() - 1));
-      if (gap.contains(HINT_START)) {
-        SET_VAR.matcher(gap).results().forEach(hint -> assignments.add(hint.group(1)));
+    for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+      String text = token.getType() == SqlLexer.BLOCK_COMMENT ? token.getText() : "";
+      if (text.startsWith(HINT_START)) {
+        addAssignments(text.substring(HINT_START.length(), text.length() - HINT_END.length()), assignments);
       }
-      gapStart = token.getStopIndex() + 1;
-    } while (token.getType() != Token.EOF);
-    SqlLimits.checkLimit("the length of the SET_VAR hints", assignments.length(), MAX_LENGTH);
+    }
     return assignments.toString();
+  }
+
+  /** Refuses a hint in a view's {@code queryText} that would change its rows, since none applies. */
+  public static void checkViewQuery(String queryText) {
+    String assignments = findAssignments(queryText);
+    for (SystemVariable variable : RESULT_VARIABLES) {
+      if (Pattern.compile("(?i)\\b" + variable.name() + "\\b").matcher(assignments).find()) {
+        throw Syntax.createUnsupportedError("A SET_VAR hint for %s in a view".formatted(variable.name()));
+      }
+    }
+  }
+
+  private static void addAssignments(String hints, StringJoiner assignments) {
+    SqlLexer lexer = new SqlLexer(CharStreams.fromString(hints));
+    for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+      if (token.getText().equalsIgnoreCase("SET_VAR")) {
+        assignments.add(readArguments(lexer));
+        SqlLimits.checkLimit("the length of the SET_VAR hints", assignments.length(), MAX_LENGTH);
+      }
+    }
+  }
+
+  /** Returns the text between the next token, which must be a parenthesis, and its counterpart. */
+  private static String readArguments(SqlLexer lexer) {
+    Token opening = lexer.nextToken();
+    Token token = opening;
+    int depth = opening.getText().equals("(") ? 1 : 0;
+    while (depth > 0 && token.getType() != Token.EOF) {
+      token = lexer.nextToken();
+      if (token.getText().equals("(")) {
+        depth++;
+      } else if (token.getText().equals(")") && --depth == 0) {
+        return lexer.getInputStream().getText(Interval.of(opening.getStopIndex() + 1, token.getStartIndex() - 1));
+      }
+    }
+    throw new YardmasterException(ErrorCode.SYNTAX_ERROR, "Invalid hint, expected SET_VAR(name = value, ...)");
   }
 }

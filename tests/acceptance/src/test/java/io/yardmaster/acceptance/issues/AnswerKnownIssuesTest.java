@@ -31,33 +31,6 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "SQL-1: ndv as a window function counts rows",
-      withExceptions = KnownIssueError.class)
-  void countsDistinctValuesInWindow() {
-    assertAnswer("SELECT ndv(hub) OVER () FROM shipments LIMIT 1", "2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-2: a chain of EXCEPT ALL returns too many rows",
-      withExceptions = KnownIssueError.class)
-  void subtractsEveryOperandOfExceptAll() {
-    assertAnswer(
-        "SELECT hub FROM shipments EXCEPT ALL SELECT 'cork' EXCEPT ALL SELECT 'cork' ORDER BY 1",
-        "cork",
-        "sligo");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-3: ORDER BY f(c) sorts by f(f(c)) if the group key f(c) has the alias c",
-      withExceptions = KnownIssueError.class)
-  void sortsByGroupKeyWhoseAliasIsItsColumn() {
-    assertAnswer("SELECT -k AS k FROM shipments GROUP BY -k ORDER BY -k LIMIT 2", "-4", "-3");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "SQL-4: each reference to a CTE evaluates it again",
       withExceptions = KnownIssueError.class)
   void evaluatesCteOnce() {
@@ -96,14 +69,6 @@ class AnswerKnownIssuesTest {
       withExceptions = KnownIssueError.class)
   void omitsNonNumericTextFromCorrelation() {
     assertAnswer("SELECT CAST(round(corr(k, reading) * 100) AS INT) FROM shipments", "100");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-7: group_concat ignores ORDER BY with a position",
-      withExceptions = KnownIssueError.class)
-  void sortsGroupConcatByPosition() {
-    assertAnswer("SELECT group_concat(weight ORDER BY 1) FROM shipments", "2,2,9,10");
   }
 
   @Test
@@ -165,45 +130,6 @@ class AnswerKnownIssuesTest {
       withExceptions = KnownIssueError.class)
   void comparesBooleanWithItsText() {
     assertAnswer("SELECT count(*) FROM shipments WHERE delivered = 'false'", "2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-14, CLIENTS-10: a SET_VAR hint inside a comment takes effect",
-      withExceptions = KnownIssueError.class)
-  void ignoresHintInComment() {
-    assertAnswer(
-        "-- SELECT /*+ SET_VAR(sql_select_limit = 1) */ k\nSELECT k FROM shipments ORDER BY k",
-        "1",
-        "2",
-        "3",
-        "4");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-15: ANTI JOIN without LEFT runs as an inner join",
-      withExceptions = KnownIssueError.class)
-  void doesNotReadAntiAsAlias() {
-    List<String> rows =
-        database.trySql(
-            "SELECT k FROM shipments ANTI JOIN (SELECT 1 AS k) returned USING (k) ORDER BY k");
-
-    assertCorrectBehavior(
-        () -> assertThat(rows.toString()).containsAnyOf("[2, 3, 4]", "ERROR 1064"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-16: a qualifier binds to a table whose name differs in case",
-      withExceptions = KnownIssueError.class)
-  void bindsQualifierByCase() {
-    IssueDatabase archive = IssueDatabase.create("CREATE TABLE Shipments AS SELECT 1 AS k");
-
-    assertAnswer(
-        "SELECT count(*) FROM shipments WHERE EXISTS (SELECT 1 FROM %s.Shipments WHERE Shipments.k = shipments.k)"
-            .formatted(archive.name()),
-        "1");
   }
 
   @Test

@@ -192,18 +192,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-29: sql_select_limit overrides the LIMIT of a query in parentheses",
-      withExceptions = KnownIssueError.class)
-  void prefersParenthesizedLimitToSessionLimit() {
-    List<String> rows =
-        database.executeSql(
-            "SET sql_select_limit = 2", "(SELECT * FROM numbers('number' = '9') LIMIT 5)");
-
-    assertCorrectBehavior(() -> assertThat(rows).hasSize(5));
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "CLIENTS-2: a JSON load with the key of a renamed column succeeds and stores NULL",
       withExceptions = KnownIssueError.class)
   void readsOrRefusesKeyOfRenamedColumn() {
