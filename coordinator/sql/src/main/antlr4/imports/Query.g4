@@ -58,7 +58,7 @@ join
   ;
 
 relation
-  : qualifiedName ('TEMPORARY'? 'PARTITION' partitions=identifierList)?
+  : qualifiedName (temporary='TEMPORARY'? 'PARTITION' partitions=identifierList)?
     ('AS'? identifier)?                                                          #namedRelation
   | relation 'LATERAL' 'VIEW' outer='OUTER'? name=identifier '(' expressionList ')'
     alias=identifier 'AS' column=identifier                                      #lateralView

@@ -15,6 +15,7 @@ import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.ConstantFolder;
 import io.yardmaster.planner.optimizer.Optimizer;
 import io.yardmaster.planner.plan.QueryPlan;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
@@ -67,9 +68,18 @@ public final class QueryPlanner {
   /** Plans a query that is part of another statement, without the cache. */
   public QueryPlan planQuery(
       Query query, List<? extends @Nullable Object> parameters, PlanningContext context) {
+    return planQuery(query, List.of(), parameters, context);
+  }
+
+  /** Plans a query whose result is stored in columns of {@code storedTypes}. */
+  public QueryPlan planQuery(
+      Query query,
+      List<DataType> storedTypes,
+      List<? extends @Nullable Object> parameters,
+      PlanningContext context) {
     return translateErrors(
         () ->
-            createTemplate(query, StatementArguments.withoutSlots(parameters), context)
+            createTemplate(query, storedTypes, StatementArguments.withoutSlots(parameters), context)
                 .instantiate(context.getTimeZone()));
   }
 
@@ -136,7 +146,8 @@ public final class QueryPlanner {
         return plan;
       }
       cacheMisses.increment();
-      PlanTemplate template = createTemplate(parser.parseQuery(text), arguments, context);
+      PlanTemplate template =
+          createTemplate(parser.parseQuery(text), List.of(), arguments, context);
       if (template.isReusable()) {
         ownMiss.complete(Optional.of(cache.putTemplate(key, arguments, template)));
       }
@@ -167,9 +178,12 @@ public final class QueryPlanner {
   }
 
   private PlanTemplate createTemplate(
-      Query query, StatementArguments arguments, PlanningContext context) {
+      Query query,
+      List<DataType> storedTypes,
+      StatementArguments arguments,
+      PlanningContext context) {
     StatementBinder.BoundQuery bound =
-        new StatementBinder(parser, context, arguments).bindQuery(query);
+        new StatementBinder(parser, context, arguments).bindQuery(query, storedTypes);
     return new PlanTemplate(
         Optimizer.optimizeQuery(bound.root(), bound.algebra()),
         bound.columns(),

@@ -103,4 +103,16 @@ class QueryPlannerTest {
     assertThatCode(() -> PlannerWarmUp.planSampleQueries(fixture.parser))
         .doesNotThrowAnyException();
   }
+
+  @Test
+  void keepsTheMeaningOfStoredViews() {
+    PlannerFixture views = new PlannerFixture();
+    views.session.createView(
+        "freight.aliased", "select anti.region from hubs anti join customers using (hub)");
+    views.session.createView("freight.negated", "select hub from hubs where hub in (1,\n--2)");
+
+    assertThat(views.describePlan("select * from aliased")).startsWith("INNER/1");
+    assertThat(views.describePlan("select * from negated"))
+        .isEqualTo("hubs[hub] where in(hub, 1, 2)");
+  }
 }

@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 
 /**
  * Comments that start with two dashes and no white space. Doris reads every such pair as a comment,
- * and MySQL and the lexer as two minus signs. In a client's text a comment gets the marker {@code #}
- * instead, so that stored text keeps the meaning that it had when it was stored.
+ * and MySQL and the lexer as two minus signs. In a client's text a comment gets the marker {@code
+ * #} instead, so that stored text keeps the meaning that it had when it was stored.
  */
 final class DashComments {
   /** As long as the dashes that it replaces. */
@@ -29,7 +29,8 @@ final class DashComments {
    * after an operand, as in {@code 1--1}, the dashes are a subtraction.
    */
   static boolean startsComment(String sql, int offset) {
-    if (!sql.startsWith("--", offset) || !DASHES.matcher(sql).region(offset, sql.length()).lookingAt()) {
+    if (!sql.startsWith("--", offset)
+        || !DASHES.matcher(sql).region(offset, sql.length()).lookingAt()) {
       return false;
     }
     if (offset > 0 && isOperandEnd(sql.charAt(offset - 1))) {

@@ -26,7 +26,10 @@ final class ExecutableComments {
 
   private ExecutableComments() {}
 
-  /** Returns {@code sql} without the delimiters of the comments that apply to this server. The same pass marks {@link DashComments}, because either kind can contain the other. */
+  /**
+   * Returns {@code sql} without the delimiters of the comments that apply to this server. The same
+   * pass marks {@link DashComments}, because either kind can contain the other.
+   */
   static String removeDelimiters(String sql) {
     if (!sql.contains(START) && !DashComments.mayContainComment(sql)) {
       return sql;

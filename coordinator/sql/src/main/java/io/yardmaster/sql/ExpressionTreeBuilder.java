@@ -1,15 +1,15 @@
 package io.yardmaster.sql;
 
-import io.yardmaster.sql.tree.SortItem;
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.grammar.SqlBaseVisitor;
 import io.yardmaster.sql.grammar.SqlParser;
+import io.yardmaster.sql.tree.SortItem;
 import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.sql.tree.SqlExpression.AnyComparison;
 import io.yardmaster.sql.tree.SqlExpression.Call;
@@ -357,7 +357,8 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
       throw Syntax.createSyntaxError(context.from.start, name + " takes no FROM argument");
     }
     List<SqlExpression> arguments = visitAll(context.expressionList().expression());
-    List<SortItem> orderBy = resolvePositions(name, queries.buildSortItems(context.orderBy()), arguments);
+    List<SortItem> orderBy =
+        resolvePositions(name, queries.buildSortItems(context.orderBy()), arguments);
     if (context.separator != null && arguments.size() > 1) {
       arguments = new ArrayList<>(List.of(new Call("concat", arguments)));
     }
@@ -370,17 +371,21 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
   }
 
   /** As in MySQL, an integer in the ORDER BY of a call is the position of one of its arguments. */
-  private static List<SortItem> resolvePositions(String function, List<SortItem> keys, List<SqlExpression> arguments) {
+  private static List<SortItem> resolvePositions(
+      String function, List<SortItem> keys, List<SqlExpression> arguments) {
     List<SortItem> resolved = new ArrayList<>();
     for (SortItem key : keys) {
       if (!(key.expression() instanceof Constant(Long position, _))) {
         resolved.add(key);
       } else if (position >= 1 && position <= arguments.size()) {
-        resolved.add(new SortItem(arguments.get(position.intValue() - 1), key.descending(), key.nullsFirst()));
+        resolved.add(
+            new SortItem(
+                arguments.get(position.intValue() - 1), key.descending(), key.nullsFirst()));
       } else {
         throw new YardmasterException(
             ErrorCode.COLUMN_NOT_FOUND,
-            "Unknown column '%d' in the ORDER BY of %.100s, expected a position from 1 to %d".formatted(position, function, arguments.size()));
+            "Unknown column '%d' in the ORDER BY of %.100s, expected a position from 1 to %d"
+                .formatted(position, function, arguments.size()));
       }
     }
     return resolved;

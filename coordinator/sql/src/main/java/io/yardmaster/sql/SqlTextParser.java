@@ -39,10 +39,11 @@ public final class SqlTextParser {
 
   /** Parses the query of a view, which an earlier version may have accepted. */
   public Query parseStoredQuery(SqlText text) {
-    return new SyntaxTreeBuilder(text, /* isStored= */ true).buildQuery(parse(text, SqlParser::standaloneQuery).query());
+    return new SyntaxTreeBuilder(text, /* isStored= */ true)
+        .buildQuery(parse(text, SqlParser::standaloneQuery).query());
   }
 
-public SqlExpression parseExpression(SqlText text) {
+  public SqlExpression parseExpression(SqlText text) {
     return new SyntaxTreeBuilder(text)
         .buildExpression(parse(text, SqlParser::standaloneExpression).expression());
   }

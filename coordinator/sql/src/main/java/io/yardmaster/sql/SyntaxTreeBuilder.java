@@ -1,6 +1,5 @@
 package io.yardmaster.sql;
 
-import java.util.regex.Pattern;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.decodeKeyword;
@@ -19,15 +18,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of one statement to syntax trees. Not thread-safe. */
 public final class SyntaxTreeBuilder {
   /** Kinds of join, here or in other dialects, whose words are also valid names. */
-  private static final Pattern JOIN_KIND = Pattern.compile("(?i)ANTI|SEMI|ASOF|ANY|POSITIONAL|PASTE");
+  private static final Pattern JOIN_KIND =
+      Pattern.compile("(?i)ANTI|SEMI|ASOF|ANY|POSITIONAL|PASTE");
 
-  private static final Pattern JOIN_START = Pattern.compile("(?i)JOIN|INNER|CROSS|LEFT|RIGHT|FULL|NATURAL");
+  private static final Pattern JOIN_START =
+      Pattern.compile("(?i)JOIN|INNER|CROSS|LEFT|RIGHT|FULL|NATURAL");
 
   private final SqlText text;
   private final boolean isStored;
@@ -188,7 +190,7 @@ public final class SyntaxTreeBuilder {
     return decodeAlias(context);
   }
 
-private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext context) {
+  private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext context) {
     if (context instanceof SqlParser.GroupingKeysContext list) {
       List<SqlExpression> keys = buildExpressions(list.expressionList());
       return list.rollup == null ? List.of(keys) : expandRollup(keys);
@@ -282,6 +284,7 @@ private List<List<SqlExpression>> buildGroupingSets(SqlParser.GroupByContext con
           new TableReference.NamedTable(
               decodeName(table.qualifiedName()),
               decodeIdentifiers(table.partitions),
+              table.temporary != null,
               decodeTableAlias(table.identifier()));
       case SqlParser.DerivedRelationContext table ->
           new TableReference.DerivedTable(

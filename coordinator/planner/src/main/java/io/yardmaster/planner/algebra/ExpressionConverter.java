@@ -10,6 +10,7 @@ import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.SortExpression;
 import io.yardmaster.planner.expression.WindowExpression;
 import io.yardmaster.protocol.DataType;
@@ -66,8 +67,9 @@ public final class ExpressionConverter {
     this.builder = builder;
   }
 
-  public RexNode toCalcite(Expr expression) {
+  public RexNode toCalcite(Expr value) {
     RequestControl.checkCurrent();
+    Expr expression = Quotients.selectRoundedForm(value);
     RelDataType type = TypeConverter.toCalcite(expression.type());
     if (expression instanceof ColumnReference column) {
       return builder.makeInputRef(type, column.index());

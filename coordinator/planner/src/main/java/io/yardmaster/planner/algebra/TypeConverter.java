@@ -48,6 +48,9 @@ public final class TypeConverter {
   }
 
   private static RelDataType createSqlType(DataType type) {
+    if (type.equals(SqlTypes.LARGEINT)) {
+      return TYPE_FACTORY.createSqlType(SqlTypeName.UBIGINT);
+    }
     if (type.equals(SqlTypes.JSON)) {
       return TYPE_FACTORY.createSqlType(SqlTypeName.CHAR);
     }
@@ -64,6 +67,7 @@ public final class TypeConverter {
   static DataType toEngine(RelDataType type) {
     return switch (type.getSqlTypeName()) {
       case CHAR -> SqlTypes.JSON;
+      case UBIGINT -> SqlTypes.LARGEINT;
       case TIME -> SqlTypes.withFractionDigits(SqlTypes.TIME, type.getPrecision());
       case TIMESTAMP -> SqlTypes.withFractionDigits(Types.DATETIME, type.getPrecision());
       case DECIMAL -> Types.createDecimal(type.getPrecision(), type.getScale());

@@ -1,10 +1,9 @@
 package io.yardmaster.planner.binder;
 
-import java.util.HashSet;
-import com.google.common.collect.Iterables;
 import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -21,6 +20,7 @@ import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +92,9 @@ final class AggregationBinder {
     }
   }
 
-  /** Binds the items that repeat a key such as curdate(), so that a set without it makes them NULL. */
+  /**
+   * Binds the items that repeat a key such as curdate(), so that a set without it makes them NULL.
+   */
   private void bindRepeatedConstantKeys(List<List<SqlExpression>> sets) {
     ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY);
     Set<Expr> constantKeys = new HashSet<>();
@@ -112,11 +114,13 @@ final class AggregationBinder {
 
   private static boolean isConstant(SqlExpression expression) {
     return !SyntaxTrees.addsColumns(expression)
-        && SyntaxTrees.findOutermost(expression, part -> part instanceof SqlExpression.ColumnName || isGroupFunction(part))
+        && SyntaxTrees.findOutermost(
+                expression,
+                part -> part instanceof SqlExpression.ColumnName || isGroupFunction(part))
             .isEmpty();
   }
 
-private Expr bindKey(SqlExpression key) {
+  private Expr bindKey(SqlExpression key) {
     ExpressionBinder binder = new ExpressionBinder(block, Clause.GROUP_BY, selectList);
     SelectList.Item item = selectList.findItemByPosition(key, Clause.GROUP_BY);
     return Coercions.ensureType(

@@ -40,7 +40,10 @@ public final class CallRewriter {
         case "+", "date_add", "adddate" -> new Call("date_add", first, amount, new Constant(unit));
         case "-", "date_sub", "subdate" -> new Call("date_sub", first, amount, new Constant(unit));
         case "date_floor", "date_ceil" ->
-            new Call(call.name().replace("date", unit), first, amount);
+            new Call(
+                call.name().replace("date", unit),
+                first,
+                new SqlExpression.Cast(amount, "bigint", List.of()));
         default -> call;
       };
     }
@@ -62,7 +65,8 @@ public final class CallRewriter {
     if (!EXTRACTABLE_UNITS.contains(unit)) {
       throw Syntax.createUnsupportedError("Unit '%.100s' of EXTRACT".formatted(unit));
     }
-    return new Call(unit, source);
+    boolean isTimeUnit = List.of("microsecond", "second", "minute", "hour").contains(unit);
+    return isTimeUnit ? new Call("extract " + unit, source) : new Call(unit, source);
   }
 
   private static Call rewriteRowComparison(Call call, Row row) {

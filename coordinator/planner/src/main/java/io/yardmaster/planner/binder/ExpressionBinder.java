@@ -1,6 +1,5 @@
 package io.yardmaster.planner.binder;
 
-import org.jspecify.annotations.Nullable;
 import static io.yardmaster.planner.expression.Conversions.convertValue;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +22,7 @@ import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.sql.tree.WindowDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause of a query block. */
 final class ExpressionBinder {
@@ -31,7 +31,9 @@ final class ExpressionBinder {
   private final SelectList aliases;
   private final BindingContext context;
 
-  /** Whether names mean what they do in GROUP BY, so that the result can be compared with its keys. */
+  /**
+   * Whether names mean what they do in GROUP BY, so that the result can be compared with its keys.
+   */
   private final boolean bindsAsGroupKey;
 
   ExpressionBinder(QueryBlock block, Clause clause) {
@@ -42,7 +44,8 @@ final class ExpressionBinder {
     this(block, clause, aliases, /* bindsAsGroupKey= */ false);
   }
 
-  private ExpressionBinder(QueryBlock block, Clause clause, SelectList aliases, boolean bindsAsGroupKey) {
+  private ExpressionBinder(
+      QueryBlock block, Clause clause, SelectList aliases, boolean bindsAsGroupKey) {
     this.bindsAsGroupKey = bindsAsGroupKey;
     this.block = block;
     this.clause = clause;
@@ -122,8 +125,8 @@ final class ExpressionBinder {
 
   /**
    * Returns the column of the group key that {@code expression} repeats, if matching the keys
-   * afterwards could miss it: an alias may shadow one of its columns, or an implicit conversion
-   * may turn it into another key.
+   * afterwards could miss it: an alias may shadow one of its columns, or an implicit conversion may
+   * turn it into another key.
    */
   private @Nullable Expr tryBindGroupKey(SqlExpression expression) {
     if (bindsAsGroupKey
@@ -134,7 +137,8 @@ final class ExpressionBinder {
     }
     try {
       return block.findGroupKeyColumn(
-          new ExpressionBinder(block, clause, aliases, /* bindsAsGroupKey= */ true).bindPart(expression));
+          new ExpressionBinder(block, clause, aliases, /* bindsAsGroupKey= */ true)
+              .bindPart(expression));
     } catch (YardmasterException _) {
       return null; // It may be valid only over the aliases. Otherwise the caller fails too.
     }
@@ -144,7 +148,9 @@ final class ExpressionBinder {
     return !aliases.items().isEmpty()
         && !SyntaxTrees.findOutermost(
                 expression,
-                part -> part instanceof SqlExpression.ColumnName(List<String> name) && !findAliases(name).isEmpty())
+                part ->
+                    part instanceof SqlExpression.ColumnName(List<String> name)
+                        && !findAliases(name).isEmpty())
             .isEmpty();
   }
 
@@ -153,7 +159,7 @@ final class ExpressionBinder {
     return aliases.findItems(name);
   }
 
-SubqueryBinder createSubqueryBinder() {
+  SubqueryBinder createSubqueryBinder() {
     return new SubqueryBinder(block, clause, this);
   }
 

@@ -1,6 +1,5 @@
 package io.yardmaster.planner.binder;
 
-import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -12,6 +11,7 @@ import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +57,6 @@ record Field(
         : new ColumnReference(index, type);
   }
 
-  
-
   boolean matchesQualifier(List<String> prefix, BiPredicate<String, String> areEqual) {
     if (prefix.isEmpty()) {
       return visibility != Visibility.QUALIFIED_ONLY;
@@ -82,7 +80,8 @@ record Field(
   }
 
   /** {@code areEqual} compares the parts of qualifiers. */
-  static @Nullable Field findField(List<Field> fields, List<String> name, BiPredicate<String, String> areEqual) {
+  static @Nullable Field findField(
+      List<Field> fields, List<String> name, BiPredicate<String, String> areEqual) {
     List<String> prefix = name.subList(0, name.size() - 1);
     Field match = null;
     for (Field field : fields) {

@@ -1,8 +1,10 @@
 package io.yardmaster.planner.binder;
 
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.QueryBody;
@@ -35,7 +37,10 @@ final class QueryBinder {
     this.algebra = context.getAlgebra();
   }
 
-  /** Returns a relation with exactly one column for each field. */
+  /**
+   * Returns a relation with one column for each field, then one for the guard digits of each
+   * quotient.
+   */
   Relation bindQuery(Query query, Scope outerScope) {
     return context
         .getLimits()
@@ -68,7 +73,9 @@ final class QueryBinder {
   private Relation bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
     List<Relation> operands =
         operation.operands().stream().map(body -> bindQuery(new Query(body), scope)).toList();
-    List<Field> fields = findCommonFields(operands, operation.operator());
+    List<Field> commonFields = findCommonFields(operands, operation.operator());
+    boolean comparesRows = operation.operator() != QueryBody.SetOperator.UNION || !operation.all();
+    List<Field> fields = comparesRows ? commonFields : addGuardDigits(commonFields, operands);
     List<RelNode> inputs =
         operands.stream().map(operand -> coerceColumns(operand, fields)).toList();
     if (operation.operator() == QueryBody.SetOperator.UNION) {
@@ -119,12 +126,37 @@ final class QueryBinder {
     return fields;
   }
 
+  /** Gives each field that is a decimal quotient in some operand a further column. */
+  private static List<Field> addGuardDigits(List<Field> fields, List<Relation> operands) {
+    List<Field> result = new ArrayList<>();
+    int columnCount = fields.size();
+    for (Field field : fields) {
+      int index = result.size();
+      Expr value = field.value();
+      if (Types.isDecimal(value.type())
+          && operands.stream()
+              .anyMatch(operand -> Quotients.hasGuardDigits(operand.fields().get(index).value()))) {
+        value =
+            Quotients.combineForms(
+                Field.referenceColumn(columnCount++, Quotients.widenType(value.type())), value);
+      }
+      result.add(new Field(field.name(), value));
+    }
+    return result;
+  }
+
   private RelNode coerceColumns(Relation operand, List<Field> targets) {
     List<Expr> columns = new ArrayList<>();
+    List<Expr> unroundedColumns = new ArrayList<>();
     for (Expr value : operand.getValues()) {
-      DataType type = targets.get(columns.size()).value().type();
-      columns.add(Coercions.coerce(value, Coercions.ensureType(type)));
+      Expr target = targets.get(columns.size()).value();
+      columns.add(Coercions.coerce(value, Coercions.ensureType(target.type())));
+      if (Quotients.hasGuardDigits(target)) {
+        unroundedColumns.add(
+            Coercions.coerce(Quotients.getUnrounded(value), Quotients.getUnrounded(target).type()));
+      }
     }
+    columns.addAll(unroundedColumns);
     return algebra.createProjection(operand.node(), columns);
   }
 

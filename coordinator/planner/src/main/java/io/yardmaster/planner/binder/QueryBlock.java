@@ -1,6 +1,5 @@
 package io.yardmaster.planner.binder;
 
-import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class QueryBlock {
   private List<Field> fields;
   private @Nullable RelNode node;
   private boolean isGrouped;
-private boolean hasNestedGroupKeys;
+  private boolean hasNestedGroupKeys;
 
   QueryBlock(BindingContext context, Scope scope, Relation input) {
     this(context, scope, input.fields());
@@ -93,17 +93,22 @@ private boolean hasNestedGroupKeys;
 
   @Nullable Field findField(List<String> name) {
     context.getLimits().countNameLookup(fields.size());
-    Field field = Field.findField(fields, name, getQualifierEquality(name.subList(0, name.size() - 1)));
+    Field field =
+        Field.findField(fields, name, getQualifierEquality(name.subList(0, name.size() - 1)));
     if (field != null) {
       referencedFields.add(field);
     }
     return field;
   }
 
-  /** Table names differ by case, so {@code qualifier} ignores it only if no visible table has its spelling. */
+  /**
+   * Table names differ by case, so {@code qualifier} ignores it only if no visible table has its
+   * spelling.
+   */
   BiPredicate<String, String> getQualifierEquality(List<String> qualifier) {
     for (QueryBlock block = this; block != null; block = block.scope.outerBlock()) {
-      if (block.fields.stream().anyMatch(field -> field.matchesQualifier(qualifier, String::equals))) {
+      if (block.fields.stream()
+          .anyMatch(field -> field.matchesQualifier(qualifier, String::equals))) {
         return String::equals;
       }
       context.getLimits().countNameLookup(block.fields.size());
@@ -111,7 +116,7 @@ private boolean hasNestedGroupKeys;
     return String::equalsIgnoreCase;
   }
 
-/** Returns the fields that {@link #findField} has found. */
+  /** Returns the fields that {@link #findField} has found. */
   Set<Field> getReferencedFields() {
     return referencedFields;
   }
@@ -157,7 +162,10 @@ private boolean hasNestedGroupKeys;
     Set<Expr> keySet = Set.copyOf(keys);
     hasNestedGroupKeys =
         keys.stream()
-            .anyMatch(key -> Expressions.containsNode(key, part -> !part.equals(key) && keySet.contains(part)));
+            .anyMatch(
+                key ->
+                    Expressions.containsNode(
+                        key, part -> !part.equals(key) && keySet.contains(part)));
   }
 
   /** Returns whether one group key is a part of another. */

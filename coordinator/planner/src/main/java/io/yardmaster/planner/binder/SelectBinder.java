@@ -9,6 +9,7 @@ import io.yardmaster.planner.algebra.ColumnList;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.OuterColumns;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.SortExpression;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.QueryBody;
@@ -37,7 +38,8 @@ final class SelectBinder {
   }
 
   /**
-   * Returns a relation with exactly one column for each field. {@code query} sorts and limits it.
+   * Returns a relation that starts with one column for each field. {@code query} sorts and limits
+   * it.
    */
   Relation bindSelect(QueryBody.Select select, Query query) {
     SelectList selectList = SelectList.expandItems(select.items(), block);
@@ -76,7 +78,7 @@ final class SelectBinder {
             sortKeys,
             bindRowCount(query.offset(), "OFFSET").orElse(0),
             bindRowCount(query.limit(), "LIMIT"));
-    return createResult(sorted, reuseSortKeys(values, sortKeys), selectList);
+    return createResult(sorted, values, reuseSortKeys(values, sortKeys), selectList);
   }
 
   /**
@@ -161,20 +163,30 @@ final class SelectBinder {
     return OptionalLong.of(decimal.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue());
   }
 
-  private Relation createResult(RelNode input, List<Expr> values, SelectList selectList) {
-    RelNode node =
-        algebra.createProjection(input, values.stream().map(Coercions::ensureType).toList());
+  /** {@code results} compute the same as {@code values}, but may lack their guard digits. */
+  private Relation createResult(
+      RelNode input, List<Expr> values, List<Expr> results, SelectList selectList) {
+    List<Expr> columns = new ArrayList<>(results.stream().map(Coercions::ensureType).toList());
     List<Field> fields = new ArrayList<>();
     for (SelectList.Item item : selectList.items()) {
       Expr value = values.get(fields.size());
+      Expr reference = Field.referenceColumn(fields.size(), value.type());
+      if (Quotients.hasGuardDigits(value)) {
+        Expr unrounded = Quotients.getUnrounded(value);
+        reference =
+            Quotients.combineForms(
+                Field.referenceColumn(columns.size(), unrounded.type()), reference);
+        columns.add(unrounded);
+      }
+
       fields.add(
           new Field(
               item.source() == null ? List.of() : item.source().qualifier(),
               item.name(),
-              Field.referenceColumn(fields.size(), value.type()),
+              reference,
               item.source() == null ? null : item.source().origin(),
               Field.Visibility.VISIBLE));
     }
-    return new Relation(node, fields);
+    return new Relation(algebra.createProjection(input, columns), fields);
   }
 }

@@ -1,6 +1,5 @@
 package io.yardmaster.planner.binder;
 
-import java.util.function.BiPredicate;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.Syntax;
@@ -8,6 +7,7 @@ import io.yardmaster.sql.tree.SelectItem;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The result columns of a SELECT, to which later clauses can refer by alias or position. */
@@ -47,7 +47,8 @@ record SelectList(List<SelectList.Item> items) {
     List<Item> items = new ArrayList<>();
     BiPredicate<String, String> areEqual = block.getQualifierEquality(qualifier);
     for (Field field : block.getFields()) {
-      if (field.matchesQualifier(qualifier, areEqual) && field.visibility() != Field.Visibility.NOT_IN_STAR) {
+      if (field.matchesQualifier(qualifier, areEqual)
+          && field.visibility() != Field.Visibility.NOT_IN_STAR) {
         // The name may be ambiguous, so it is bound here and never looked up.
         SqlExpression name = new SqlExpression.ColumnName(List.of(field.name()));
         block.setBoundValue(name, field.value());

@@ -6,6 +6,7 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.Conversions;
+import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.SqlTypes;
 import io.yardmaster.planner.plan.ResultColumn;
@@ -37,11 +38,19 @@ public final class StatementBinder {
     this.scope = Scope.createRoot(session.getCurrentDatabase());
   }
 
-  public BoundQuery bindQuery(Query query) {
+  /** {@code storedTypes} are the types of the columns that will store the result, if any do. */
+  public BoundQuery bindQuery(Query query, List<DataType> storedTypes) {
     Relation result = new QueryBinder(context).bindQuery(query, scope);
     PlanLimits.checkOperatorCount(result.node());
-    List<Expr> values =
-        Algebra.getColumns(result.node()).stream().map(Conversions::convertToResult).toList();
+    List<Expr> values = new ArrayList<>();
+    for (Expr value : result.getValues()) {
+      int index = values.size();
+      values.add(
+          Conversions.convertToResult(
+              index < storedTypes.size()
+                  ? Quotients.roundForColumn(value, storedTypes.get(index))
+                  : value));
+    }
     List<ResultColumn> columns = new ArrayList<>();
     for (Field field : result.fields()) {
       DataType type = values.get(columns.size()).type();

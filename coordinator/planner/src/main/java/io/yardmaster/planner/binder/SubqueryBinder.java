@@ -40,11 +40,12 @@ final class SubqueryBinder {
     Relation subquery = bindSubquery(query);
     subquery.checkFieldCount("The subquery", 1);
     RelNode node = subquery.node();
+    int outerWidth = Algebra.getWidth(block.getNode());
     setNode(
         block
             .createDecorrelator()
             .appendScalar(hasAtMostOneRow(node) ? node : enforceSingleRow(node)));
-    return getLastColumn();
+    return Expressions.shiftColumns(subquery.getValues().getFirst(), outerWidth);
   }
 
   /** Returns the value of an EXISTS or ANY. */
@@ -136,22 +137,25 @@ final class SubqueryBinder {
 
   private RelNode enforceSingleRow(RelNode node) {
     Algebra algebra = context.getAlgebra();
-    Expr value = Algebra.getColumns(node).getFirst();
-    RelNode aggregate =
-        algebra.createAggregate(
-            node,
-            List.of(),
-            List.of(
-                new AggregateExpression(AggregateCall.Kind.COUNT),
-                new AggregateExpression(AggregateCall.Kind.MIN, value)));
+    List<AggregateExpression> calls = new ArrayList<>();
+    calls.add(new AggregateExpression(AggregateCall.Kind.COUNT));
+    Algebra.getColumns(node)
+        .forEach(value -> calls.add(new AggregateExpression(AggregateCall.Kind.MIN, value)));
+    RelNode aggregate = algebra.createAggregate(node, List.of(), calls);
     List<Expr> results = Algebra.getColumns(aggregate);
-    Expr checkedValue =
-        createCall(
-            "if",
-            createCall("greater", results.getFirst(), new Constant(Types.BIGINT, 1L)),
-            Expressions.createError(Expressions.MULTIPLE_ROWS_MESSAGE, value.type()),
-            results.getLast());
-    return algebra.createProjection(aggregate, List.of(checkedValue));
+    Expr hasSeveralRows = createCall("greater", results.getFirst(), new Constant(Types.BIGINT, 1L));
+    return algebra.createProjection(
+        aggregate,
+        results.stream()
+            .skip(1)
+            .map(
+                value ->
+                    createCall(
+                        "if",
+                        hasSeveralRows,
+                        Expressions.createError(Expressions.MULTIPLE_ROWS_MESSAGE, value.type()),
+                        value))
+            .toList());
   }
 
   private void setNode(RelNode joined) {

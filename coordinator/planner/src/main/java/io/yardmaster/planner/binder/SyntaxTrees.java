@@ -21,15 +21,20 @@ final class SyntaxTrees {
     return !findSubqueries(expression).isEmpty();
   }
 
-  /** Returns whether binding {@code expression} appends columns to its block, apart from aggregates. */
+  /**
+   * Returns whether binding {@code expression} appends columns to its block, apart from aggregates.
+   */
   static boolean addsColumns(SqlExpression expression) {
     return !findOutermost(
             expression,
-            part -> isSubquery(part) || part instanceof SqlExpression.WindowCall || ExpressionBinder.isRandomCall(part))
+            part ->
+                isSubquery(part)
+                    || part instanceof SqlExpression.WindowCall
+                    || ExpressionBinder.isRandomCall(part))
         .isEmpty();
   }
 
-static List<SqlExpression> findSubqueries(SqlExpression expression) {
+  static List<SqlExpression> findSubqueries(SqlExpression expression) {
     return findOutermost(expression, SyntaxTrees::isSubquery);
   }
 

@@ -78,8 +78,10 @@ final class TableBinder {
     }
     List<String> qualifier = List.of(database, name);
     return switch (dependency.relation()) {
-      case CatalogRelation.StoredTable(Table stored) ->
-          bindStoredTable(stored, table.partitionNames(), dependency);
+      case CatalogRelation.StoredTable(Table stored) -> {
+        checkPartitionKind(stored, table);
+        yield bindStoredTable(stored, table.partitionNames(), dependency);
+      }
       case CatalogRelation.VirtualTable virtual ->
           createRelation(
               new VirtualTableReader(virtual, context.getSlots())::readRows,
@@ -103,6 +105,16 @@ final class TableBinder {
       throw new YardmasterException(ErrorCode.NO_DATABASE_SELECTED, "No database selected");
     }
     return database;
+  }
+
+  /** A stored view is exempt, because earlier versions ignored TEMPORARY. */
+  private void checkPartitionKind(Table stored, TableReference.NamedTable table) {
+    List<String> names = table.partitionNames();
+    if (!names.isEmpty() && scope.viewDepth() == 0) {
+      var _ =
+          (table.temporary() ? stored.viewTemporaryPartitions(names) : stored)
+              .selectPartitions(names);
+    }
   }
 
   private static void checkNoPartitions(TableReference.NamedTable table) {

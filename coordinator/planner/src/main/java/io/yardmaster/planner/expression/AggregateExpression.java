@@ -24,6 +24,9 @@ public record AggregateExpression(
   }
 
   private static DataType getSumType(DataType type) {
+    if (type.equals(SqlTypes.LARGEINT)) {
+      return type;
+    }
     if (Types.isDecimal(type)) {
       return Types.createDecimal(Types.MAX_DECIMAL_PRECISION, type.getScale());
     }

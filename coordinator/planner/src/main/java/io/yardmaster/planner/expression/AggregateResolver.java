@@ -36,6 +36,7 @@ public final class AggregateResolver {
 
   private final SqlExpression.Call call;
   private final List<Expr> arguments;
+  private final boolean aggregatesUntypedNull;
   private final List<SortExpression> orderBy;
   private final Slots slots;
   private final FunctionResolver functions;
@@ -50,6 +51,8 @@ public final class AggregateResolver {
       Function<AggregateExpression, Expr> columnFactory) {
     this.call = call;
     this.arguments = arguments.stream().map(Coercions::ensureType).toList();
+    this.aggregatesUntypedNull =
+        !arguments.isEmpty() && arguments.getFirst().type().equals(Coercions.UNKNOWN);
     this.orderBy = orderBy;
     this.slots = slots;
     this.functions = new FunctionResolver(slots);
@@ -116,12 +119,16 @@ public final class AggregateResolver {
 
   private Expr resolveDirectly(Kind kind, int argumentCount) {
     checkArgumentCount(argumentCount, argumentCount);
-    return columnFactory.apply(new AggregateExpression(kind, arguments, false, List.of()));
+    return aggregatesUntypedNull
+        ? Expressions.UNTYPED_NULL
+        : columnFactory.apply(new AggregateExpression(kind, arguments, false, List.of()));
   }
 
   private Expr resolveSum() {
     Expr value = NumericText.convertOperands(List.of(getOnlyArgument()), functions).getFirst();
-    return addSum(convertToNumber(value));
+    // As a DOUBLE, the sum of NULLs would round the integers that it is combined with.
+    return addSum(
+        aggregatesUntypedNull ? new Expr.Constant(Types.BIGINT, null) : convertToNumber(value));
   }
 
   private Expr addSum(Expr value) {
@@ -155,8 +162,10 @@ public final class AggregateResolver {
     Expr count = addAggregate(Kind.COUNT, value);
     DataType decimalType = Coercions.toDecimal(value.type());
     Expr squaredDeviations;
-    if (call.distinct() || decimalType.getPrecision() > MAX_PRECISION_FOR_EXACT_VARIANCE) {
-      squaredDeviations = addAggregate(Kind.SQUARED_DEVIATIONS, value.castTo(Types.DOUBLE));
+    if (call.distinct()
+        || Quotients.hasGuardDigits(value)
+        || decimalType.getPrecision() > MAX_PRECISION_FOR_EXACT_VARIANCE) {
+      squaredDeviations = addAggregate(Kind.SQUARED_DEVIATIONS, convertToDouble(value));
     } else {
       Expr decimal = value.castTo(decimalType);
       Expr sum = addAggregate(Kind.SUM, decimal);
@@ -195,15 +204,19 @@ public final class AggregateResolver {
         "/", addAggregate(Kind.SQUARED_DEVIATIONS, x, y), createCall("sqrt", variances));
   }
 
-  /** Returns one of two arguments, or NULL in a row where the other is NULL. */
+  /** Returns one of two arguments, or NULL in a row where the other is no number. */
   private Expr getPairedValue(int index) {
     checkArgumentCount(2, 2);
     refuseDistinct();
     return functions.resolveCall(
         "if",
-        functions.resolveCall("is_null", arguments.get(1 - index)),
+        functions.resolveCall("is_null", convertToDouble(arguments.get(1 - index))),
         Expressions.UNTYPED_NULL,
-        convertValue(arguments.get(index), Types.DOUBLE));
+        convertToDouble(arguments.get(index)));
+  }
+
+  private static Expr convertToDouble(Expr value) {
+    return convertValue(Quotients.getUnrounded(value), Types.DOUBLE);
   }
 
   private Expr resolveGroupConcat() {
@@ -232,7 +245,7 @@ public final class AggregateResolver {
   private Expr addPercentile(Expr value, double fraction) {
     Kind kind =
         call.name().equals("percentile_approx") ? Kind.APPROXIMATE_PERCENTILE : Kind.PERCENTILE;
-    return addAggregate(kind, convertValue(value, Types.DOUBLE), createConstant(fraction));
+    return addAggregate(kind, convertToDouble(value), createConstant(fraction));
   }
 
   /** The arguments are the window's seconds, the mode, the time, and each event's condition. */
@@ -257,7 +270,7 @@ public final class AggregateResolver {
     }
     return addAggregate(
         Kind.WINDOW_FUNNEL,
-        convertValue(arguments.get(2), Types.DATETIME),
+        Coercions.coerce(arguments.get(2), Types.DATETIME),
         events,
         window,
         createConstant(evaluateFunnelMode().name()));

@@ -84,7 +84,8 @@ public final class Coercions {
     if (!isExact(left) || !isExact(right)) {
       return Types.DOUBLE;
     }
-    if (isIntegral(left) && isIntegral(right)) {
+    if ((isIntegral(left) && isIntegral(right))
+        || SqlTypes.combineToLargeint(List.of(left, right))) {
       return getIntegerDigits(left) > getIntegerDigits(right) ? left : right;
     }
     return createDecimal(

@@ -31,7 +31,9 @@ final class ComparisonResolver {
   Expr resolveInList(Expr operand, List<Expr> elements) {
     boolean isExact = Coercions.isExact(operand.type());
     List<Expr> converted =
-        isExact ? elements.stream().map(NumericText::convertLiteral).toList() : elements;
+        isExact && !operand.type().equals(Types.BOOLEAN)
+            ? elements.stream().map(NumericText::convertLiteral).toList()
+            : elements;
     List<Expr> arguments = Expressions.concatLists(List.of(operand), converted);
     if (isExact ? fitCommonType(arguments) : !Types.isString(operand.type())) {
       return resolveComparison("in", arguments);
@@ -47,7 +49,7 @@ final class ComparisonResolver {
 
   /** {@code function} is the engine's name of a comparison, or "in". */
   Expr resolveComparison(String function, List<Expr> arguments) {
-    List<Expr> operands = jsonFunctions.convertForComparison(arguments);
+    List<Expr> operands = convertBooleanText(jsonFunctions.convertForComparison(arguments));
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
       return compareInCommonType(
@@ -63,6 +65,20 @@ final class ComparisonResolver {
     return EQUALITY_TESTS.contains(function)
         ? compareKeys(function, converted)
         : compareInTwoSteps(function, converted);
+  }
+
+  /** Text that is compared with a BOOLEAN may spell one, as in a CAST. Other text is a number. */
+  private List<Expr> convertBooleanText(List<Expr> operands) {
+    if (!findExactType(operands).equals(Types.BOOLEAN)) {
+      return operands;
+    }
+    return operands.stream()
+        .map(
+            value ->
+                Types.isString(value.type()) && !HexLiterals.isHexLiteral(value)
+                    ? functions.resolveCall("boolean text to number", value)
+                    : value)
+        .toList();
   }
 
   /** A DOUBLE from 2^53, such as a JavaScript number, would match several neighboring keys. */

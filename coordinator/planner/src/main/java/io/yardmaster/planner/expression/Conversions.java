@@ -22,15 +22,15 @@ public final class Conversions {
       return new Expr.Constant(target, null);
     }
     if (target.equals(SqlTypes.JSON) && !source.equals(target)) {
-      return callDefinition(
-          "json_extract",
-          Types.isTemporal(source) ? callDefinition("json_quote", value) : value,
-          createConstant("$"));
+      return callDefinition("json_extract", convertToJsonText(value), createConstant("$"));
     }
     if (source.equals(SqlTypes.JSON) && !Types.isString(target)) {
       return convertValue(
           callDefinition(Coercions.isNumeric(target) ? "json to number" : "json_unquote", value),
           target);
+    }
+    if (target.equals(SqlTypes.LARGEINT) && !source.equals(target)) {
+      return convertToLargeint(value).castTo(target);
     }
     if (source.getKindValue() == target.getKindValue()) {
       return value.castTo(target);
@@ -83,6 +83,26 @@ public final class Conversions {
         convertValue(value, target),
         createCall("is_not_null", value),
         createConstant(message));
+  }
+
+  private static Expr convertToJsonText(Expr value) {
+    if (value.type().equals(Types.BOOLEAN)) {
+      return callDefinition("boolean to json", value);
+    }
+    return Types.isTemporal(value.type()) ? callDefinition("json_quote", value) : value;
+  }
+
+  /** Drops the fraction, as for the other integers. */
+  private static Expr convertToLargeint(Expr value) {
+    DataType source = value.type();
+    if (Types.isString(source) && !HexLiterals.isHexLiteral(value)) {
+      return callDefinition("text to largeint", value);
+    }
+    boolean hasFraction =
+        Types.isFloatingPoint(source) || (Types.isDecimal(source) && source.getScale() > 0);
+    return convertValue(
+        hasFraction ? callDefinition("truncate", value) : value,
+        SqlTypes.eraseType(SqlTypes.LARGEINT));
   }
 
   private static Expr convertToString(Expr value) {

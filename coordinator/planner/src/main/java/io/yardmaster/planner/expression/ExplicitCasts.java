@@ -50,7 +50,7 @@ public final class ExplicitCasts {
       case "smallint" -> Types.SMALLINT;
       case "int", "integer" -> Types.INT;
       case "bigint", "signed", "unsigned" -> Types.BIGINT;
-      case "largeint" -> Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0);
+      case "largeint" -> SqlTypes.LARGEINT;
       case "float" -> Types.FLOAT;
       case "double", "real" -> Types.DOUBLE;
       case "decimal", "decimalv3", "numeric" ->

@@ -55,7 +55,10 @@ public final class FunctionResolver {
               arguments.subList(1, arguments.size()));
       case "greatest", "least" -> resolveExtremum(name, arguments);
       case "add", "subtract", "multiply", "modulo", "negate", "abs", "ceil", "floor" ->
-          OverloadResolver.resolveCall(name, NumericText.convertOperands(arguments, this));
+          resolveArithmetic(name, NumericText.convertOperands(arguments, this));
+      case "bit_and", "bit_or", "bit_xor", "bit_not", "shift_left", "shift_right" ->
+          OverloadResolver.resolveCall(
+              name, arguments.stream().map(FunctionResolver::convertToBits).toList());
       case "xor" ->
           arguments.stream()
               .reduce((left, right) -> OverloadResolver.resolveCall(name, List.of(left, right)))
@@ -72,6 +75,7 @@ public final class FunctionResolver {
           jsonFunctions.resolveModification(name, arguments);
       case "json_extract", "json_keys", "json_remove" ->
           JsonFunctionResolver.resolveExtraction(name, arguments);
+      case "json_contains" -> JsonFunctionResolver.resolveContainment(arguments);
       case "json_array", "json_object" -> jsonFunctions.resolveConstructor(name, arguments);
       case "regexp_like", "regexp_extract", "regexp_replace" ->
           RegexpFunctions.resolveCall(name, arguments);
@@ -92,6 +96,9 @@ public final class FunctionResolver {
               "Function %s, which returns an ARRAY,".formatted(name));
 
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
+      case "round for column" ->
+          Quotients.roundForColumn(
+              checkArgumentCount(name, arguments, 2, 2).getFirst(), arguments.getLast().type());
       case "engine nullif" -> OverloadResolver.resolveCall("nullif", arguments);
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);
       case "fail if" -> resolveCheck(checkArgumentCount(name, arguments, 3, 3));
@@ -127,6 +134,21 @@ public final class FunctionResolver {
                   .toList());
       default -> arguments.get(definition.parameters().indexOf(body));
     };
+  }
+
+  private static Expr resolveArithmetic(String name, List<Expr> operands) {
+    Expr result = OverloadResolver.resolveCall(name, operands);
+    return SqlTypes.combineToLargeint(Expr.getTypes(operands))
+        ? result.castTo(SqlTypes.LARGEINT)
+        : result;
+  }
+
+  /** The engine has only 64 bits, and NULL would be a wrong answer for a longer exact number. */
+  private static Expr convertToBits(Expr value) {
+    return Types.isDecimal(value.type())
+            && Coercions.getIntegerDigits(value.type()) >= Coercions.getIntegerDigits(Types.BIGINT)
+        ? Conversions.convertOrFail(value, Types.BIGINT)
+        : value;
   }
 
   private Expr resolveExtremum(String name, List<Expr> arguments) {
@@ -188,7 +210,9 @@ public final class FunctionResolver {
 
   /** As in Doris, a quotient of integers is a DOUBLE. */
   private static Expr resolveDivision(List<Expr> arguments) {
-    boolean hasDecimal = Expr.getTypes(arguments).stream().anyMatch(Types::isDecimal);
+    boolean hasDecimal =
+        Expr.getTypes(arguments).stream()
+            .anyMatch(type -> Types.isDecimal(type) && !type.equals(SqlTypes.LARGEINT));
     return OverloadResolver.resolveCall(
         "divide", hasDecimal ? arguments : Coercions.coerceAll(arguments, Types.DOUBLE));
   }
@@ -207,7 +231,8 @@ public final class FunctionResolver {
   private static Expr resolveHex(Expr value) {
     return Expressions.createCall(
         "hex",
-        convertValue(value, Coercions.isNumeric(value.type()) ? Types.BIGINT : Types.STRING));
+        convertValue(
+            convertToBits(value), Coercions.isNumeric(value.type()) ? Types.BIGINT : Types.STRING));
   }
 
   /** The arguments are the condition of the error, its message, and the value without an error. */

@@ -20,6 +20,19 @@ final class JsonFunctionResolver {
     return OverloadResolver.resolveCall(name, arguments).castTo(SqlTypes.JSON);
   }
 
+  /** As text, a BOOLEAN argument would be the number 0 or 1. */
+  static Expr resolveContainment(List<Expr> arguments) {
+    return OverloadResolver.resolveCall(
+        "json_contains",
+        arguments.stream()
+            .map(
+                value ->
+                    value.type().equals(Types.BOOLEAN)
+                        ? Conversions.convertValue(value, SqlTypes.JSON)
+                        : value)
+            .toList());
+  }
+
   /** Resolves json_array or json_object. */
   Expr resolveConstructor(String name, List<Expr> arguments) {
     Expr engineCall = OverloadResolver.resolveCall(name, arguments).castTo(SqlTypes.JSON);
@@ -59,9 +72,14 @@ final class JsonFunctionResolver {
    * with numbers, dates or text. Text that is a quoted JSON string also stands for its content.
    */
   List<Expr> convertForComparison(List<Expr> operands) {
-    if (operands.stream().noneMatch(JsonFunctionResolver::isJson)
-        || operands.stream().allMatch(JsonFunctionResolver::isJson)) {
+    if (operands.stream().noneMatch(JsonFunctionResolver::isJson)) {
       return operands;
+    }
+    if (operands.stream().allMatch(JsonFunctionResolver::isJson)) {
+      // A stored document keeps its white space.
+      return operands.stream()
+          .map(value -> functions.resolveCall("json_extract", value, createConstant("$")))
+          .toList();
     }
     if (Expr.getTypes(operands).stream().anyMatch(Coercions::isNumeric)) {
       return convertToNumbers(operands);

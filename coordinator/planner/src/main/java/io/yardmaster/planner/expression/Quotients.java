@@ -35,12 +35,48 @@ public final class Quotients {
     return hasGuardDigits(value) ? ((Expr.Call) value).arguments().getFirst() : value;
   }
 
-  static boolean hasGuardDigits(Expr value) {
+  public static boolean hasGuardDigits(Expr value) {
     return Expressions.isCallTo(value, FUNCTION);
   }
 
   static Expr declareType(Expr unrounded, DataType type) {
     return new Expr.Call(FUNCTION, type, List.of(unrounded));
+  }
+
+  /**
+   * Returns the placeholder for a quotient that an inner query has computed in both forms. A query
+   * then computes only the form that it uses.
+   */
+  public static Expr combineForms(Expr unrounded, Expr rounded) {
+    return new Expr.Call(FUNCTION, rounded.type(), List.of(unrounded, rounded));
+  }
+
+  /** Returns the rounded form of a result of {@link #combineForms}, and any other value as is. */
+  public static Expr selectRoundedForm(Expr value) {
+    return value instanceof Expr.Call call && hasGuardDigits(call) && call.arguments().size() == 2
+        ? call.arguments().getLast()
+        : value;
+  }
+
+  /** Rounds a quotient to the scale of the column that stores it, and not to its own. */
+  public static Expr roundForColumn(Expr value, DataType columnType) {
+    if (!hasGuardDigits(value)) {
+      return value;
+    }
+    if (Types.isFloatingPoint(columnType)) {
+      return getUnrounded(value).castTo(Types.DOUBLE);
+    }
+    // Guard digits could overflow for a value that a column with more integer digits holds.
+    boolean usesGuardDigits =
+        Types.isDecimal(columnType)
+            && (columnType.getScale() > value.type().getScale()
+                || Coercions.getIntegerDigits(columnType)
+                    <= Coercions.getIntegerDigits(Coercions.WIDE_DECIMAL));
+    return usesGuardDigits
+        ? declareType(
+            getUnrounded(value),
+            Types.createDecimal(Types.MAX_DECIMAL_PRECISION, columnType.getScale()))
+        : value;
   }
 
   /** Returns the engine expression that rounds {@code unrounded} to {@code type}. */
@@ -92,7 +128,7 @@ public final class Quotients {
   }
 
   /** Returns the type with guard digits for {@code type}. They may take integer digits above 22. */
-  static DataType widenType(DataType type) {
+  public static DataType widenType(DataType type) {
     int freeDigits = Types.MAX_DECIMAL_PRECISION - type.getPrecision();
     return Types.createDecimal(
         Types.MAX_DECIMAL_PRECISION,

@@ -1,15 +1,18 @@
 package io.yardmaster.planner.expression;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.TypeKind;
+import java.util.List;
 
 /**
- * The SQL types that the engine lacks: TIME, JSON, and a DATETIME with a declared number of
- * fraction digits. They decide how values are converted while a query is bound, and are then
- * erased: a TIME to a BIGINT of microseconds, JSON to a STRING, and any DATETIME to the engine's.
+ * The SQL types that the engine lacks: TIME, JSON, LARGEINT, and a DATETIME with a declared number
+ * of fraction digits. They decide how values are converted while a query is bound, and are then
+ * erased: a TIME to a BIGINT of microseconds, JSON to a STRING, a LARGEINT to a DECIMAL, and any
+ * DATETIME to the engine's.
  */
 public final class SqlTypes {
   /** Doris's meaning of DECIMAL without a precision. */
@@ -29,13 +32,31 @@ public final class SqlTypes {
   /** A string that is a valid JSON document. */
   public static final DataType JSON = Types.STRING.toBuilder().setPrecision(1).build();
 
+  /** An integer of up to 38 digits. A field that the protocol lacks tells it from DECIMAL(38,0). */
+  public static final DataType LARGEINT =
+      Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0).toBuilder()
+          .setUnknownFields(
+              UnknownFieldSet.newBuilder()
+                  .addField(100, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                  .build())
+          .build();
+
   private SqlTypes() {}
 
   /** Returns the SQL type of a stored column. */
   public static DataType getColumnType(ColumnDefinition column) {
+    if (column.getDeclaredType().equals("largeint")) {
+      return LARGEINT;
+    }
     return column.getDeclaredType().startsWith("json")
         ? JSON
         : withFractionDigits(column.getColumn().getType(), column.getDatetimePrecision());
+  }
+
+  /** Returns whether arithmetic on operands of {@code types} gives a LARGEINT. */
+  static boolean combineToLargeint(List<DataType> types) {
+    return types.contains(LARGEINT)
+        && types.stream().allMatch(type -> type.equals(LARGEINT) || Coercions.isIntegral(type));
   }
 
   public static boolean isTime(DataType type) {
@@ -82,7 +103,7 @@ public final class SqlTypes {
     return switch (type.getKind()) {
       case DATETIME -> Types.DATETIME;
       case STRING -> Types.STRING;
-      default -> type;
+      default -> type.equals(LARGEINT) ? Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0) : type;
     };
   }
 
@@ -95,6 +116,8 @@ public final class SqlTypes {
           type.equals(constant.type()) ? constant : new Expr.Constant(type, constant.value());
       case Expr.Call cast when cast.function().equals("cast") ->
           eraseTypes(cast.arguments().getFirst()).castTo(type);
+      case Expr.Call call when Quotients.hasGuardDigits(call) && call.arguments().size() == 2 ->
+          eraseTypes(Quotients.selectRoundedForm(call));
       case Expr.Call call when Quotients.hasGuardDigits(call) ->
           Quotients.roundToType(eraseTypes(Quotients.getUnrounded(call)), type);
       case Expr.Call call ->

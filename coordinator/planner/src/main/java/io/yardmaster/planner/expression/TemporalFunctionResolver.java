@@ -97,7 +97,8 @@ final class TemporalFunctionResolver {
                   checkArgumentCount(name, arguments, 2, 2),
                   List.of(createConstant("microsecond"))),
               2);
-      case "unix_timestamp" -> resolveUnixTime(checkArgumentCount(name, arguments, 1, 2));
+      case "unix_timestamp" -> resolveZoneOrFormat(checkArgumentCount(name, arguments, 2, 2));
+      case "signed unix time" -> resolveUnixTime(checkArgumentCount(name, arguments, 1, 2));
       case "unix seconds" -> OverloadResolver.resolveCall("unix_timestamp", arguments);
       case "from_unixtime" -> resolveFromUnixTime(getOnlyArgument(name, arguments));
       case "date_format" ->
@@ -113,7 +114,7 @@ final class TemporalFunctionResolver {
       case "date_add or fail" ->
           inheritFractionDigits(
               resolveWithUnit("date_add", checkArgumentCount(name, arguments, 3, 3), 2), 0);
-      default -> new UnitFunctionResolver(functions).tryResolveCall(name, arguments);
+      default -> new UnitFunctionResolver(functions, slots).tryResolveCall(name, arguments);
     };
   }
 
@@ -204,7 +205,7 @@ final class TemporalFunctionResolver {
     Expr seconds =
         Coercions.isExact(value.type()) ? value : convertValue(value, Coercions.WIDE_DECIMAL);
     Expr zone = functions.resolveCall("session_time_zone");
-    Expr validSeconds = functions.resolveCall("if in range", seconds, zone, seconds);
+    Expr validSeconds = functions.resolveCall("valid unix time", seconds, zone);
     return declareFractionDigits(
         OverloadResolver.resolveCall("from_unixtime", List.of(validSeconds, zone)),
         getFractionDigits(value));
@@ -228,8 +229,12 @@ final class TemporalFunctionResolver {
             || (Types.isString(last.type())
                 && Expressions.isConstant(last)
                 && UNITS.contains(readUnit("date_trunc", last)));
-    return inheritFractionDigits(
-        resolveWithUnit("date_trunc", isUnitLast ? arguments : arguments.reversed(), 1), 0);
+    Expr.Call call =
+        resolveWithUnit("date_trunc", isUnitLast ? arguments : arguments.reversed(), 1);
+    Expr truncated = inheritFractionDigits(call, 0);
+    return call.arguments().getLast().equals(createConstant("week"))
+        ? functions.resolveCall("if week in range", call.arguments().getFirst(), truncated)
+        : truncated;
   }
 
   private Expr.Call resolveWithUnit(String name, List<Expr> arguments, int unitIndex) {
@@ -242,6 +247,17 @@ final class TemporalFunctionResolver {
     List<Expr> resolved = new ArrayList<>(arguments);
     resolved.set(unitIndex, createConstant(unit));
     return OverloadResolver.resolveEngineCall(name, resolved);
+  }
+
+  /** The second argument of unix_timestamp is a zone for the engine, and a format for Doris. */
+  private Expr resolveZoneOrFormat(List<Expr> arguments) {
+    Expr second = resolveFormat(arguments.getLast());
+    if (!(second instanceof Constant(_, String text))) {
+      return functions.resolveCall("unix time by zone or format", arguments);
+    }
+    return text.contains("%")
+        ? functions.resolveCall("unix_timestamp", resolveParsing(arguments.getFirst(), second))
+        : resolveUnixTime(arguments);
   }
 
   /** The result is a DECIMAL if the time may have a fraction. */

@@ -63,7 +63,7 @@ public final class WindowResolver {
         yield addAnalytic(name, Types.BIGINT, List.of(bucketCount));
       }
       case "first_value", "last_value" -> {
-        Expr value = Coercions.ensureType(checkArgumentCount(name, arguments, 1, 2).getFirst());
+        Expr value = checkArgumentCount(name, arguments, 1, 2).getFirst();
         boolean skipsNulls =
             arguments.size() == 2
                 && slots
@@ -75,7 +75,7 @@ public final class WindowResolver {
             name, value.type(), skipsNulls ? List.of(value, Expressions.TRUE) : List.of(value));
       }
       case "nth_value" -> {
-        Expr value = Coercions.ensureType(checkArgumentCount(name, arguments, 2, 2).getFirst());
+        Expr value = checkArgumentCount(name, arguments, 2, 2).getFirst();
         yield addAnalytic(name, value.type(), List.of(value, readCount(name, arguments.get(1), 1)));
       }
       case "lag", "lead" -> resolveOffsetFunction(name, checkArgumentCount(name, arguments, 1, 3));
@@ -105,13 +105,27 @@ public final class WindowResolver {
   private Expr resolveOffsetFunction(String name, List<Expr> arguments) {
     Expr value = arguments.getFirst();
     Expr offset = readCount(name, arguments.size() > 1 ? arguments.get(1) : createConstant(1L), 0);
-    Expr fallback = arguments.size() > 2 ? arguments.get(2) : Expressions.UNTYPED_NULL;
-    DataType type =
-        Coercions.ensureType(Coercions.findCommonType(List.of(value.type(), fallback.type())));
+    Expr fallback =
+        arguments.size() > 2
+            ? convertDefault(arguments.get(2), value.type())
+            : Expressions.UNTYPED_NULL;
+    DataType type = Coercions.findCommonType(List.of(value.type(), fallback.type()));
     return addAnalytic(
         name,
         type,
         List.of(Coercions.coerce(value, type), offset, Coercions.coerce(fallback, type)));
+  }
+
+  /**
+   * As in Doris, a default that is text takes the type of the value, and does not make that text.
+   */
+  private static Expr convertDefault(Expr fallback, DataType valueType) {
+    if (Types.isString(valueType) || valueType.equals(Coercions.UNKNOWN)) {
+      return fallback;
+    }
+    boolean isNumber = Types.isInteger(valueType) || Types.isDecimal(valueType);
+    Expr converted = isNumber ? NumericText.convertLiteral(fallback) : fallback;
+    return Types.isString(converted.type()) ? convertValue(converted, valueType) : converted;
   }
 
   private Expr readCount(String function, Expr argument, long minValue) {
@@ -130,11 +144,18 @@ public final class WindowResolver {
     List<Expr> arguments = aggregate.arguments();
     AggregateCall call =
         new AggregateCall(
-            aggregate.kind(), listIndexes(arguments), aggregate.distinct(), List.of(), aggregate.getType());
+            aggregate.kind(),
+            listIndexes(arguments),
+            aggregate.distinct(),
+            List.of(),
+            aggregate.getType());
     return addCall(new WindowCall.Aggregation(call, frame), arguments);
   }
 
   private Expr addAnalytic(String name, DataType type, List<Expr> arguments) {
+    if (type.equals(Coercions.UNKNOWN)) {
+      return Expressions.UNTYPED_NULL;
+    }
     Kind kind = Kind.valueOf(name.toUpperCase(Locale.ROOT));
     return addCall(new WindowCall.Analytic(kind, listIndexes(arguments), frame, type), arguments);
   }

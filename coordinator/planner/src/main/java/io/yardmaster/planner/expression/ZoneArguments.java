@@ -7,21 +7,33 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import io.yardmaster.common.TimeZones;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The zone arguments of date functions. The engine fails for an unknown zone; SQL gives NULL. */
 final class ZoneArguments {
+  /** The zones of the tz database that Java omits. */
+  private static final Map<String, String> FIXED_ZONE_IDS =
+      Map.of("EST", "Etc/GMT+5", "MST", "Etc/GMT+7", "HST", "Etc/GMT+10");
+
   private static final ImmutableMap<String, String> IDS_BY_LOWER_CASE_NAME =
-      Stream.concat(ZoneId.getAvailableZoneIds().stream(), Stream.of("CST", "SYSTEM", "UT", "Z"))
+      Streams.concat(
+              ZoneId.getAvailableZoneIds().stream(),
+              FIXED_ZONE_IDS.keySet().stream(),
+              Stream.of("CST", "SYSTEM", "UT", "Z"))
           .sorted()
           .collect(
               toImmutableMap(
-                  Ascii::toLowerCase, name -> requireNonNull(TimeZones.parseZone(name)).getId()));
+                  Ascii::toLowerCase,
+                  name ->
+                      requireNonNull(TimeZones.parseZone(FIXED_ZONE_IDS.getOrDefault(name, name)))
+                          .getId()));
 
   private ZoneArguments() {}
 

@@ -70,14 +70,14 @@ public final class Decorrelator {
   }
 
   /**
-   * Returns the columns of the outer query, then the value of {@code subquery}, which has one
-   * column and at most one row.
+   * Returns the columns of the outer query, then those of {@code subquery}, which has at most one
+   * row.
    */
   public RelNode appendScalar(RelNode subquery) {
-    Expr value = Algebra.getColumns(subquery).getFirst();
+    List<Expr> values = Algebra.getColumns(subquery);
     RelNode source = subquery;
     if (source instanceof Project project && !project.containsOver()) {
-      value = converter.toEngine(project.getProjects().getFirst());
+      values = converter.toEngine(project.getProjects());
       source = project.getInput();
     }
     if (source instanceof Aggregate aggregate && aggregate.getGroupSet().isEmpty()) {
@@ -86,19 +86,25 @@ public final class Decorrelator {
       // row: the check for several rows must not fail on a value that the outer query lacks.
       PulledUp grouped = pullUpThroughAggregate(aggregate);
       List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
-      return appendColumn(
+      return appendColumns(
           joinOuter(
               JoinRelType.LEFT, grouped == null ? pushDownDomain(aggregate) : grouped, List.of()),
-          value.replaceColumns(column -> results.get(column.index())));
+          values.stream()
+              .map(value -> value.replaceColumns(column -> results.get(column.index())))
+              .toList());
     }
     RelNode joined = joinSubquery(JoinRelType.LEFT, subquery, List.of());
-    return appendColumn(joined, Algebra.getColumns(joined).get(Algebra.getWidth(outer)));
+    int outerWidth = Algebra.getWidth(outer);
+    return appendColumns(
+        joined, Algebra.getColumns(joined).subList(outerWidth, outerWidth + values.size()));
   }
 
-  private RelNode appendColumn(RelNode joined, Expr value) {
-    Expr resolved = Expressions.replaceParts(value, correlation.getOuterColumns());
-    return algebra.createProjection(
-        joined, concatLists(Algebra.getColumns(outer), List.of(resolved)));
+  private RelNode appendColumns(RelNode joined, List<Expr> values) {
+    List<Expr> resolved =
+        values.stream()
+            .map(value -> Expressions.replaceParts(value, correlation.getOuterColumns()))
+            .toList();
+    return algebra.createProjection(joined, concatLists(Algebra.getColumns(outer), resolved));
   }
 
   private RelNode joinOuter(JoinRelType type, PulledUp subquery, List<Expr> conjuncts) {

@@ -7,6 +7,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.InterruptibleFunctions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An expression whose bounds follow from those of the partition columns. */
@@ -27,7 +28,30 @@ interface BoundedOperand {
       BoundedOperand argument = compile(call.arguments().getFirst(), partitionColumns);
       return argument == null ? null : bounds -> applyCall(call, argument.getBounds(bounds));
     }
-    return null;
+    return operand instanceof Expr.Call call
+            && call.function().equals("case")
+            && call.arguments().size() == 3
+        ? compileRangeCheck(call, partitionColumns)
+        : null;
+  }
+
+  /** Compiles {@code case(x >= min, value, ...)}, which keeps a date function within its range. */
+  private static @Nullable BoundedOperand compileRangeCheck(
+      Expr.Call call, List<Integer> partitionColumns) {
+    if (!(call.arguments().getFirst() instanceof Expr.Call check
+        && check.function().equals("greater_or_equal")
+        && check.arguments().getLast() instanceof Expr.Constant)) {
+      return null;
+    }
+    BoundedOperand checked = compile(check.arguments().getFirst(), partitionColumns);
+    BoundedOperand value = compile(call.arguments().get(1), partitionColumns);
+    if (checked == null || value == null) {
+      return null;
+    }
+    return bounds ->
+        Objects.equals(true, evaluateCall(check, checked.getBounds(bounds).low()))
+            ? value.getBounds(bounds)
+            : ColumnBounds.ALL;
   }
 
   private static boolean isMonotonic(Expr.Call call) {

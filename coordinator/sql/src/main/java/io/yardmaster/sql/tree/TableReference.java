@@ -6,8 +6,13 @@ import org.jspecify.annotations.Nullable;
 /** A FROM clause or a part of one. */
 public sealed interface TableReference {
   /** A table, view or common table expression. Without {@code partitionNames} all are read. */
-  record NamedTable(List<String> name, List<String> partitionNames, @Nullable String alias)
-      implements TableReference {}
+  record NamedTable(
+      List<String> name, List<String> partitionNames, boolean temporary, @Nullable String alias)
+      implements TableReference {
+    public NamedTable(List<String> name, List<String> partitionNames, @Nullable String alias) {
+      this(name, partitionNames, /* temporary= */ false, alias);
+    }
+  }
 
   /** {@code (query) alias (columnNames)}. */
   record DerivedTable(Query query, @Nullable String alias, List<String> columnNames)

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.command;
 
-import io.yardmaster.statement.session.VariableHints;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -15,6 +14,7 @@ import io.yardmaster.sql.grammar.SqlParser.CreateViewStatementContext;
 import io.yardmaster.statement.read.QueryRunner;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.session.VariableHints;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
@@ -49,7 +49,7 @@ public record CreateViewStatement(StatementContext context, QueryRunner queries)
             .setComment(Clauses.decodeComment(statement.commentClause()))
             .build();
     VariableHints.checkViewQuery(view.getQueryText());
-// Planned as the user's own query, which checks SELECT_PRIV on its tables.
+    // Planned as the user's own query, which checks SELECT_PRIV on its tables.
     checkViewColumns(view, queries.planQuery(context, statement.query()).columns());
     Errors.ignoreErrorsIf(
         statement.ifNotExists() != null,

@@ -2,6 +2,7 @@ package io.yardmaster.statement.read;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -10,6 +11,7 @@ import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.context.RowFilter;
 import io.yardmaster.planner.plan.QueryPlan;
 import io.yardmaster.planner.plan.ResultColumn;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.query.QueryExecutor;
 import io.yardmaster.query.QueryOptions;
 import io.yardmaster.query.QueryResult;
@@ -63,12 +65,22 @@ public final class QueryRunner {
   }
 
   public QueryPlan planQuery(StatementContext context, Query query) {
-    return planWithRelation(context, query, null);
+    return planWithRelation(context, query, List.of(), null);
   }
 
   /** Plans a query that is part of the statement. */
   public QueryPlan planQuery(StatementContext context, QueryContext query) {
     return planQuery(context, new SyntaxTreeBuilder(context.getText()).buildQuery(query));
+  }
+
+  /** Plans a query whose result is stored in {@code columns}. */
+  public QueryPlan planStoredQuery(
+      StatementContext context, QueryContext query, List<ColumnDefinition> columns) {
+    return planWithRelation(
+        context,
+        new SyntaxTreeBuilder(context.getText()).buildQuery(query),
+        columns.stream().map(column -> column.getColumn().getType()).toList(),
+        null);
   }
 
   /**
@@ -78,7 +90,7 @@ public final class QueryRunner {
       StatementContext context, CatalogRelation relation, String clauses) {
     SqlText text =
         SqlText.tokenize("SELECT * FROM " + SessionPlanningContext.ANONYMOUS_NAME + " " + clauses);
-    return planWithRelation(context, parser.parseQuery(text), relation);
+    return planWithRelation(context, parser.parseQuery(text), List.of(), relation);
   }
 
   public Expr.Constant evaluateConstant(StatementContext context, SqlExpression expression) {
@@ -171,11 +183,14 @@ public final class QueryRunner {
   }
 
   private QueryPlan planWithRelation(
-      StatementContext context, Query query, @Nullable CatalogRelation anonymousRelation) {
+      StatementContext context,
+      Query query,
+      List<DataType> storedTypes,
+      @Nullable CatalogRelation anonymousRelation) {
     PlanningContext planning = createPlanningContext(context, anonymousRelation);
     return context
         .getTreeMemory()
-        .runScoped(() -> planner.planQuery(query, context.getParameters(), planning));
+        .runScoped(() -> planner.planQuery(query, storedTypes, context.getParameters(), planning));
   }
 
   private PlanningContext createPlanningContext(

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.session;
 
-import org.antlr.v4.runtime.misc.Interval;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
@@ -11,8 +10,12 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 
-/** Finds SET_VAR hints, in the block comments that start with a plus sign and lie in no other comment. */
+/**
+ * Finds SET_VAR hints, in the block comments that start with a plus sign and lie in no other
+ * comment.
+ */
 public final class VariableHints {
   private static final int MAX_LENGTH = 4_096;
   private static final String HINT_START = "/*+";
@@ -41,18 +44,22 @@ public final class VariableHints {
     for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
       String text = token.getType() == SqlLexer.BLOCK_COMMENT ? token.getText() : "";
       if (text.startsWith(HINT_START)) {
-        addAssignments(text.substring(HINT_START.length(), text.length() - HINT_END.length()), assignments);
+        addAssignments(
+            text.substring(HINT_START.length(), text.length() - HINT_END.length()), assignments);
       }
     }
     return assignments.toString();
   }
 
-  /** Refuses a hint in a view's {@code queryText} that would change its rows, since none applies. */
+  /**
+   * Refuses a hint in a view's {@code queryText} that would change its rows, since none applies.
+   */
   public static void checkViewQuery(String queryText) {
     String assignments = findAssignments(queryText);
     for (SystemVariable variable : RESULT_VARIABLES) {
       if (Pattern.compile("(?i)\\b" + variable.name() + "\\b").matcher(assignments).find()) {
-        throw Syntax.createUnsupportedError("A SET_VAR hint for %s in a view".formatted(variable.name()));
+        throw Syntax.createUnsupportedError(
+            "A SET_VAR hint for %s in a view".formatted(variable.name()));
       }
     }
   }
@@ -77,9 +84,12 @@ public final class VariableHints {
       if (token.getText().equals("(")) {
         depth++;
       } else if (token.getText().equals(")") && --depth == 0) {
-        return lexer.getInputStream().getText(Interval.of(opening.getStopIndex() + 1, token.getStartIndex() - 1));
+        return lexer
+            .getInputStream()
+            .getText(Interval.of(opening.getStopIndex() + 1, token.getStartIndex() - 1));
       }
     }
-    throw new YardmasterException(ErrorCode.SYNTAX_ERROR, "Invalid hint, expected SET_VAR(name = value, ...)");
+    throw new YardmasterException(
+        ErrorCode.SYNTAX_ERROR, "Invalid hint, expected SET_VAR(name = value, ...)");
   }
 }

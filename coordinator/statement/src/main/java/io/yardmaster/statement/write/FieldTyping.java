@@ -49,7 +49,10 @@ record FieldTyping(
     if (Objects.equals(Types.DATE, targetType) && isText(typed)) {
       return createCast("date").apply(typed);
     }
-    return Objects.equals(Types.STRING, targetType) ? createCast("char").apply(typed) : typed;
+    if (Objects.equals(Types.STRING, targetType)) {
+      return createCast("char").apply(typed);
+    }
+    return targetType == null ? typed : StoredQuotients.roundForColumn(typed, targetType);
   }
 
   /** Makes a computed number read 24.5 as text, and not 24.500000000000000000. */

@@ -111,7 +111,8 @@ public final class InsertStatements {
 
   private StatementResult loadSource(InsertStatementContext statement, LoadRequest request) {
     if (statement.query() != null) {
-      return loadQueryResult(request, queries.planQuery(context, statement.query()));
+      return loadQueryResult(
+          request, queries.planStoredQuery(context, statement.query(), request.columns()));
     }
     Iterator<InsertRowContext> rows = statement.insertRow().iterator();
     return SqlLoads.loadRows(
@@ -142,7 +143,9 @@ public final class InsertStatements {
         context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
     try {
       Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
-      return loadQueryResult(SqlLoads.createRequest(table, context).build(), plan);
+      LoadRequest request = SqlLoads.createRequest(table, context).build();
+      return loadQueryResult(
+          request, queries.planStoredQuery(context, statement.query(), request.columns()));
     } catch (YardmasterException e) {
       if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
         dropCreatedTable(tableId, e);

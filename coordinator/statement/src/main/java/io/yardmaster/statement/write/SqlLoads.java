@@ -38,7 +38,7 @@ final class SqlLoads {
         value instanceof SqlExpression.HexLiteral && !Types.isString(column.getColumn().getType());
     return isLiteral(value)
         ? new SqlExpression.Cast(value, isHexNumber ? "bigint" : "char", List.of())
-        : value;
+        : StoredQuotients.roundForColumn(value, column.getColumn().getType());
   }
 
   private static boolean isLiteral(SqlExpression value) {

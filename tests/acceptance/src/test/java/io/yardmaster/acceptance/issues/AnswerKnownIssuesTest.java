@@ -65,14 +65,6 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "SQL-6: corr counts text that is no number as 0",
-      withExceptions = KnownIssueError.class)
-  void omitsNonNumericTextFromCorrelation() {
-    assertAnswer("SELECT CAST(round(corr(k, reading) * 100) AS INT) FROM shipments", "100");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "SQL-8: window_funnel misorders rows with equal times",
       withExceptions = KnownIssueError.class)
   void ordersTiedFunnelEventsByStep() {
@@ -84,52 +76,6 @@ class AnswerKnownIssuesTest {
               UNION ALL SELECT TIMESTAMP '2024-01-01 08:30:00', 'hub') scans
         """,
         "3");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-9: a quoted period of date_floor gives NULL",
-      withExceptions = KnownIssueError.class)
-  void readsQuotedPeriod() {
-    assertAnswer(
-        "SELECT date_floor(seen, INTERVAL '15' MINUTE) FROM shipments WHERE k = 1",
-        "2024-01-31 10:15:00");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-10: month_ceil can be earlier than its input",
-      withExceptions = KnownIssueError.class)
-  void roundsUpFromOriginAtEndOfMonth() {
-    assertAnswer(
-        "SELECT month_ceil(seen, 1, '2023-12-31') FROM shipments WHERE k = 4",
-        "2024-03-31 00:00:00");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-11: a quoted default of lag turns numbers into text",
-      withExceptions = KnownIssueError.class)
-  void convertsDefaultOfLagToColumnType() {
-    assertAnswer(
-        "SELECT max(previous) FROM (SELECT lag(weight, 1, '0') OVER (ORDER BY k) previous FROM shipments) s",
-        "10");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-12: a CAST to LARGEINT rounds",
-      withExceptions = KnownIssueError.class)
-  void truncatesInCastToLargeint() {
-    assertAnswer("SELECT CAST(1.9 AS LARGEINT)", "1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SQL-13: a BOOLEAN equals neither 'true' nor 'false'",
-      withExceptions = KnownIssueError.class)
-  void comparesBooleanWithItsText() {
-    assertAnswer("SELECT count(*) FROM shipments WHERE delivered = 'false'", "2");
   }
 
   @Test
@@ -161,23 +107,6 @@ class AnswerKnownIssuesTest {
         FROM (SELECT hub FROM shipments ORDER BY hub DESC LIMIT 1) h
         """,
         "1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RB4: makedate takes a two-digit year literally, unlike MySQL",
-      withExceptions = KnownIssueError.class)
-  void expandsTwoDigitYearOfMakedate() {
-    assertAnswer("SELECT year(makedate(24, 1))", "2024");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RB5: a decimal quotient is rounded when it leaves a derived table",
-      withExceptions = KnownIssueError.class)
-  void keepsPrecisionOfQuotientFromDerivedTable() {
-    assertAnswer(
-        "SELECT round(share * 90000.00, 2) FROM (SELECT 1.0 / 250000.0 AS share) s", "0.36");
   }
 
   private static void assertAnswer(String query, String... expectedRows) {

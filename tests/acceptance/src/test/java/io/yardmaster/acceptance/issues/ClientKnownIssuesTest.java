@@ -159,18 +159,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-26: a stored decimal quotient has fewer digits than its column",
-      withExceptions = KnownIssueError.class)
-  void storesQuotientWithScaleOfColumn() {
-    database.executeSql(
-        "CREATE TABLE rates (k INT, rate DECIMAL(20, 10))" + ONE_BUCKET,
-        "INSERT INTO rates SELECT 1, 0.12 / 250000");
-
-    assertOnlyRows("SELECT CAST(rate AS STRING) FROM rates", "0.0000004800");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "CLIENTS-27: a CSV load into a single text column skips empty strings",
       withExceptions = KnownIssueError.class)
   void loadsEmptyStringsIntoSingleColumn() {
