@@ -16,13 +16,16 @@ import io.yardmaster.planner.plan.LogicalPlan.UnionAll;
 import io.yardmaster.planner.plan.LogicalPlan.Values;
 import io.yardmaster.planner.plan.LogicalPlan.Window;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a plan with values in its slots, and removes what those values make unnecessary. */
 final class PlanInstantiator {
   private final ConstantFolder folder;
+  private final Map<Integer, LogicalPlan> sharedPlans = new HashMap<>();
 
   PlanInstantiator(List<Constant> slotValues, ZoneId timeZone) {
     this.folder = new ConstantFolder(slotValues::get, () -> timeZone);
@@ -31,6 +34,7 @@ final class PlanInstantiator {
   LogicalPlan instantiatePlan(LogicalPlan plan) {
     return switch (plan) {
       case Values values -> values;
+      case LogicalPlan.Shared shared -> instantiateShared(shared);
       case Scan scan -> {
         Expr predicate = foldPredicate(scan.predicate());
         yield predicate instanceof Constant
@@ -87,6 +91,16 @@ final class PlanInstantiator {
               window.orderKeys(),
               window.calls());
     };
+  }
+
+  /** All references get one copy, because the executor identifies large operators by identity. */
+  private LogicalPlan instantiateShared(LogicalPlan.Shared shared) {
+    LogicalPlan copy = sharedPlans.get(shared.id());
+    if (copy == null) {
+      copy = new LogicalPlan.Shared(shared.id(), shared.cause(), instantiatePlan(shared.input()));
+      sharedPlans.put(shared.id(), copy);
+    }
+    return copy;
   }
 
   /** Returns null for a predicate that is always TRUE, so a constant result is never TRUE. */

@@ -1,11 +1,12 @@
 package io.yardmaster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.yardmaster.common.ErrorCode;
-import io.yardmaster.common.YardmasterException;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import io.yardmaster.planner.plan.LogicalPlan;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,15 +46,13 @@ class NondeterministicCorrelationTest {
           select t.id v from hubs left join (select * from events limit 5) t using (hub) => LIMIT
           select (select id from events limit 1) v from hubs => LIMIT
           select hub in (select hub from events limit 5) v from hubs => LIMIT
+          select id v from events limit 5 => LIMIT
+          select hub v from events group by hub order by sum(id / 3) limit 5 => LIMIT
           """)
-  void refusesNondeterministicValueOnlyIfEvaluatedTwice(String outerQuery, String expectedCause) {
-    assertThatThrownBy(() -> fixture.planQuery(INEQUALITY_QUERY.formatted(outerQuery)))
-        .hasMessageContaining(expectedCause)
-        .isInstanceOfSatisfying(
-            YardmasterException.class,
-            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_SUPPORTED));
-    assertThatNoException()
-        .isThrownBy(() -> fixture.planQuery(EQUALITY_QUERY.formatted(outerQuery)));
+  void sharesNondeterministicValueOnlyIfEvaluatedTwice(String outerQuery, String expectedCause) {
+    assertThat(findCauses(INEQUALITY_QUERY.formatted(outerQuery)))
+        .anyMatch(cause -> cause.contains(expectedCause));
+    assertThat(findCauses(EQUALITY_QUERY.formatted(outerQuery))).isEmpty();
   }
 
   @ParameterizedTest
@@ -67,15 +66,23 @@ class NondeterministicCorrelationTest {
         "select row_number() over (order by hub) v from hubs",
         "select (select id + 1 from events e where e.hub = g.hub order by 1 limit 1) v from hubs g",
         "select last_value(id) over (order by id) v from events",
-        "select id v from events limit 5",
-        "select hub v from events group by hub order by sum(id / 3) limit 5",
         "select count(*) v from (select id from events limit 5) t",
         "select sum(id) v from (select id, hub from events order by id limit 5) t",
         "select hub v from events except all select hub from hubs",
         "select count(*) v from hubs where exists (select * from events)"
       })
   void plansDeterministicValue(String outerQuery) {
-    assertThatNoException()
-        .isThrownBy(() -> fixture.planQuery(INEQUALITY_QUERY.formatted(outerQuery)));
+    assertThat(findCauses(INEQUALITY_QUERY.formatted(outerQuery))).isEmpty();
+  }
+
+  private List<String> findCauses(String sql) {
+    return Streams.stream(
+            Traverser.forTree(LogicalPlan::getInputs).breadthFirst(fixture.planQuery(sql).root()))
+        .flatMap(
+            node ->
+                node instanceof LogicalPlan.Shared shared
+                    ? Stream.of(shared.cause())
+                    : Stream.empty())
+        .toList();
   }
 }

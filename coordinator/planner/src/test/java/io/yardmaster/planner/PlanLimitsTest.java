@@ -36,6 +36,13 @@ class PlanLimitsTest {
                 + repeat(40, "(select count(*) from hubs h where h.hub < e.hub + %d)", ",")
                 + " from events e"),
         Named.of(
+            "semi joins with domains",
+            "select id from events e where "
+                + repeat(
+                    40,
+                    "id in (select count(*) from hubs h where h.hub < e.hub + %d group by region)",
+                    " and ")),
+        Named.of(
             "derived tables", nest(60, "select id + 1 id from (%s) t", "select id from events")),
         Named.of("operators", "select " + repeat(190, "id", " + ") + " from events"));
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.plan.Strong;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
@@ -34,9 +35,11 @@ public final class EngineOperators {
         || (scalar.function.equals("cast") && !SqlTypeUtil.isCharacter(call.getType()));
   }
 
-  /** Returns whether the function of {@code call} fails for some values of its operands. */
-  public static boolean canFail(RexCall call) {
-    return call.getOperator() instanceof ScalarOperator scalar && scalar.canFail;
+  /** Returns whether a function in {@code node} fails for some values of its operands. */
+  public static boolean canFail(RexNode node) {
+    return node instanceof RexCall call
+        && ((call.getOperator() instanceof ScalarOperator scalar && scalar.canFail)
+            || call.getOperands().stream().anyMatch(EngineOperators::canFail));
   }
 
   private static boolean canFail(Expr.Call call) {

@@ -10,7 +10,10 @@ import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.tree.Query;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The state that all binders of one statement share. Not thread-safe. */
@@ -26,6 +29,8 @@ final class BindingContext {
   /** Lazy, because the expressions of INSERT and SET need no algebra. */
   private final Supplier<Algebra> algebra = Suppliers.memoize(Algebra::new);
 
+  private final IdentityHashMap<Scope.CommonTable, Relation> commonTables = new IdentityHashMap<>();
+  private final Map<List<String>, Relation> views = new HashMap<>();
   private long blockCount;
 
   BindingContext(SqlTextParser parser, PlanningContext session, StatementArguments arguments) {
@@ -58,6 +63,19 @@ final class BindingContext {
 
   List<RelationDependency> getDependencies() {
     return List.copyOf(dependencies);
+  }
+
+  /**
+   * Returns the first binding of {@code table}, so that all references share its operators and see
+   * the same rows. Each is bound nevertheless, to count toward {@link PlanLimits}.
+   */
+  Relation shareCommonTable(Scope.CommonTable table, Relation binding) {
+    return commonTables.computeIfAbsent(table, _ -> binding);
+  }
+
+  /** Like {@link #shareCommonTable}, for the view with the qualified {@code name}. */
+  Relation shareView(List<String> name, Relation binding) {
+    return views.computeIfAbsent(name, _ -> binding);
   }
 
   long allocateBlockId() {

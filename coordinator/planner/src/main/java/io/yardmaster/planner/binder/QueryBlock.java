@@ -43,6 +43,7 @@ final class QueryBlock {
   private Map<Expr, Expr> correlatedColumns = new LinkedHashMap<>();
   private List<Field> fields;
   private @Nullable RelNode node;
+  private @Nullable RelNode domainSource;
   private boolean isGrouped;
   private boolean hasNestedGroupKeys;
 
@@ -141,6 +142,7 @@ final class QueryBlock {
   /** Continues with {@code grouped}, whose leading columns are the values of {@code keys}. */
   void applyGrouping(RelNode grouped, List<Expr> keys) {
     node = grouped;
+    resetDomainSource();
     isGrouped = true;
     fields = fields.stream().map(field -> field.mapValue(QueryBlock::markUngrouped)).toList();
     List<Expr> columns = Algebra.getColumns(grouped);
@@ -238,6 +240,22 @@ final class QueryBlock {
   Decorrelator createDecorrelator() {
     Map<Expr, Expr> columns = correlatedColumns;
     correlatedColumns = new LinkedHashMap<>();
-    return new Decorrelator(context.getAlgebra(), getNode(), columns);
+    return new Decorrelator(context.getAlgebra(), getNode(), this::getDomainSource, columns);
+  }
+
+  /** Lets later subqueries see that the clause which was bound last has removed rows. */
+  void resetDomainSource() {
+    domainSource = null;
+  }
+
+  /**
+   * Returns the rows from which subqueries take their domains. The subqueries of one clause take
+   * them from the same rows, because each would otherwise double the size of the plan.
+   */
+  private RelNode getDomainSource() {
+    if (domainSource == null) {
+      domainSource = getNode();
+    }
+    return domainSource;
   }
 }

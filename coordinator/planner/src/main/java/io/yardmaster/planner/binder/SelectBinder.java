@@ -127,6 +127,7 @@ final class SelectBinder {
       }
     }
     block.setNode(algebra.createFilter(block.getNode(), upper));
+    block.resetDomainSource();
   }
 
   /** A key that is only a name or a position means a result column first. */

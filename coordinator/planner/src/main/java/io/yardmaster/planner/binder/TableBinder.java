@@ -67,8 +67,10 @@ final class TableBinder {
     Scope.CommonTable commonTable = table.name().size() == 1 ? scope.findCommonTable(name) : null;
     if (commonTable != null) {
       checkNoPartitions(table);
-      return new QueryBinder(context)
-          .bindQuery(commonTable.definition().query(), commonTable.scope())
+      Relation binding =
+          new QueryBinder(context).bindQuery(commonTable.definition().query(), commonTable.scope());
+      return context
+          .shareCommonTable(commonTable, binding)
           .rename(List.of(name), commonTable.definition().columnNames());
     }
     String database = getDatabase(table.name());
@@ -87,10 +89,13 @@ final class TableBinder {
               new VirtualTableReader(virtual, context.getSlots())::readRows,
               Field.createFields(qualifier, virtual.columns()));
       case CatalogRelation.View(ViewDefinition view) ->
-          new QueryBinder(context)
-              .bindQuery(
-                  context.parseView(view.getQueryText()),
-                  scope.enterView(view.getDefaultDatabase()))
+          context
+              .shareView(
+                  qualifier,
+                  new QueryBinder(context)
+                      .bindQuery(
+                          context.parseView(view.getQueryText()),
+                          scope.enterView(view.getDefaultDatabase())))
               .rename(qualifier, view.getColumnNamesList());
     };
   }

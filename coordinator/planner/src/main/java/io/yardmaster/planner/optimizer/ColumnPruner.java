@@ -2,6 +2,7 @@ package io.yardmaster.planner.optimizer;
 
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ExplodeNode;
+import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
@@ -35,6 +36,14 @@ public final class ColumnPruner extends RelFieldTrimmer {
     return result(
         source.selectColumns(usedColumns.asList()),
         createMapping(usedColumns, Algebra.getWidth(source)));
+  }
+
+  public TrimResult trimFields(
+      SharedNode reference, ImmutableBitSet usedColumns, Set<RelDataTypeField> extraFields) {
+    ImmutableBitSet columns = keepAtLeastOne(usedColumns);
+    return result(
+        reference.selectColumns(columns.asList()),
+        createMapping(columns, Algebra.getWidth(reference)));
   }
 
   public TrimResult trimFields(

@@ -13,7 +13,6 @@ import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.rules.CoreRules;
-import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 
@@ -77,16 +76,10 @@ final class FallibleFilterRule extends RelRule<RelRule.Config> {
     return switch (input.stripped()) {
       case Filter filter -> canFail(condition, filter.getInput());
       case Project project ->
-          canFail(condition)
+          EngineOperators.canFail(condition)
               || RelOptUtil.InputFinder.bits(condition).asList().stream()
-                  .anyMatch(index -> canFail(project.getProjects().get(index)));
-      default -> canFail(condition);
+                  .anyMatch(index -> EngineOperators.canFail(project.getProjects().get(index)));
+      default -> EngineOperators.canFail(condition);
     };
-  }
-
-  private static boolean canFail(RexNode node) {
-    return node instanceof RexCall call
-        && (EngineOperators.canFail(call)
-            || call.getOperands().stream().anyMatch(FallibleFilterRule::canFail));
   }
 }

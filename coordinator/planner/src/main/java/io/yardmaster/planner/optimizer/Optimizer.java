@@ -17,14 +17,24 @@ public final class Optimizer {
   /** Returns a plan for {@code query}. Its slots are still placeholders. */
   public static LogicalPlan optimizeQuery(RelNode query, Algebra algebra) {
     RowCountEstimator estimator = new RowCountEstimator();
-    RelNode node = restrictSources(PredicatePushDown.pushDown(query), algebra);
+    SharedRelations shared = new SharedRelations(algebra, node -> pushDownFilters(node, algebra));
+    RelNode root = optimizeTree(shared.extractRelations(query), algebra, estimator);
+    shared.optimizeDefinitions(root, node -> optimizeTree(node, algebra, estimator));
+    return new PlanConverter(algebra.getConverter(), estimator, shared).convertNode(root);
+  }
+
+  private static RelNode optimizeTree(RelNode root, Algebra algebra, RowCountEstimator estimator) {
+    RelNode node = pushDownFilters(root, algebra);
     if (RelOptUtil.countJoins(node) > 0) {
       SemiJoinRewriter semiJoins = new SemiJoinRewriter(algebra, estimator);
       node = JoinOrderer.orderJoins(semiJoins.pushBelowInnerJoins(node), estimator);
       node = PredicatePushDown.pushDown(semiJoins.deduplicateLargeInputs(node));
     }
-    node = new ColumnPruner(Algebra.BUILDER_FACTORY.create(node.getCluster(), null)).trim(node);
-    return new PlanConverter(algebra.getConverter(), estimator).convertNode(node);
+    return new ColumnPruner(Algebra.BUILDER_FACTORY.create(node.getCluster(), null)).trim(node);
+  }
+
+  private static RelNode pushDownFilters(RelNode root, Algebra algebra) {
+    return restrictSources(PredicatePushDown.pushDown(root), algebra);
   }
 
   /** Tells each leaf the filter above it, before an estimate makes a virtual table compute rows. */

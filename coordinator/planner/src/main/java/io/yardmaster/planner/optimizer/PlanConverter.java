@@ -8,6 +8,7 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ColumnList;
 import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.ExpressionConverter;
+import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
@@ -39,11 +40,15 @@ import org.apache.calcite.rel.logical.LogicalValues;
 final class PlanConverter {
   private final ExpressionConverter converter;
   private final RowCountEstimator estimator;
+  private final SharedRelations sharedRelations;
+  private final Map<Integer, LogicalPlan> sharedPlans = new HashMap<>();
 
   /** What the calls of one Window operator share. */
   private record WindowKeys(List<Integer> partitionColumns, List<PlanNode.Sort.Key> orderKeys) {}
 
-  PlanConverter(ExpressionConverter converter, RowCountEstimator estimator) {
+  PlanConverter(
+      ExpressionConverter converter, RowCountEstimator estimator, SharedRelations sharedRelations) {
+    this.sharedRelations = sharedRelations;
     this.converter = converter;
     this.estimator = estimator;
   }
@@ -51,6 +56,7 @@ final class PlanConverter {
   LogicalPlan convertNode(RelNode node) {
     return switch (node) {
       case SourceNode source -> source.getSource();
+      case SharedNode reference -> convertReference(reference);
       case LogicalValues values ->
           new LogicalPlan.Values(
               Expr.getTypes(eraseTypes(Algebra.getColumns(values))),
@@ -75,6 +81,20 @@ final class PlanConverter {
           new LogicalPlan.UnionAll(union.getInputs().stream().map(this::convertNode).toList());
       default -> throw new IllegalArgumentException("Unexpected operator=" + node);
     };
+  }
+
+  private LogicalPlan convertReference(SharedNode reference) {
+    SharedRelations.Relation relation = sharedRelations.getRelation(reference);
+    int id = reference.getRelationId();
+    LogicalPlan plan = sharedPlans.get(id);
+    if (plan == null) {
+      plan = new LogicalPlan.Shared(id, relation.getCause(), convertNode(relation.getDefinition()));
+      sharedPlans.put(id, plan);
+    }
+    List<Expr> columns = Expressions.referenceColumns(plan.types());
+    return createProject(
+        plan,
+        reference.getColumns().stream().map(relation::getOutputIndex).map(columns::get).toList());
   }
 
   private LogicalPlan convertFilter(Filter filter) {

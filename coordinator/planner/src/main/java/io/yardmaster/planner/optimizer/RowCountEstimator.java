@@ -3,6 +3,7 @@ package io.yardmaster.planner.optimizer;
 import io.yardmaster.admission.RequestControl;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ExplodeNode;
+import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import java.util.IdentityHashMap;
 import org.apache.calcite.rel.RelNode;
@@ -40,6 +41,7 @@ final class RowCountEstimator {
   private Estimate computeEstimate(RelNode node) {
     return switch (node) {
       case SourceNode source -> Estimate.ofRows(source.getSource().estimatedRowCount());
+      case SharedNode reference -> getEstimate(reference.getDefinition());
       case LogicalValues values -> Estimate.ofRows(values.getTuples().size());
       case Filter filter ->
           getEstimate(filter.getInput()).filter(RelMdUtil.guessSelectivity(filter.getCondition()));

@@ -33,6 +33,7 @@ public sealed interface LogicalPlan {
       case Sort sort -> List.of(sort.input());
       case Window window -> List.of(window.input());
       case Explode explode -> List.of(explode.input());
+      case Shared shared -> List.of(shared.input());
       case Join join -> List.of(join.left(), join.right());
       case UnionAll union -> union.inputs();
     };
@@ -149,6 +150,23 @@ public sealed interface LogicalPlan {
     @Override
     public double estimatedRowCount() {
       return Math.min(input.estimatedRowCount(), (double) limit.orElse(Long.MAX_VALUE));
+    }
+  }
+
+  /**
+   * The rows of {@code input}, computed once for all operators of the plan with this {@code id}.
+   *
+   * @param cause why two evaluations could differ
+   */
+  record Shared(int id, String cause, LogicalPlan input) implements LogicalPlan {
+    @Override
+    public List<DataType> types() {
+      return input.types();
+    }
+
+    @Override
+    public double estimatedRowCount() {
+      return input.estimatedRowCount();
     }
   }
 

@@ -6,12 +6,14 @@ import static io.yardmaster.planner.expression.Expressions.createCall;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.algebra.ExpressionConverter;
 import io.yardmaster.planner.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
@@ -31,6 +33,7 @@ public final class Decorrelator {
   private final Algebra algebra;
   private final ExpressionConverter converter;
   private final RelNode outer;
+  private final Supplier<RelNode> domainSource;
   private final Correlation correlation;
 
   /**
@@ -46,8 +49,17 @@ public final class Decorrelator {
    */
   private record Equality(Expr innerValue, Expr outerValue) {}
 
-  /** {@code outerColumns} maps the subquery's placeholders to columns of {@code outer}. */
-  public Decorrelator(Algebra algebra, RelNode outer, Map<Expr, Expr> outerColumns) {
+  /**
+   * {@code outerColumns} maps the subquery's placeholders to columns of {@code outer}. {@code
+   * domainSource} gives {@code outer} or one of its descendants, which has these columns at the
+   * same indexes.
+   */
+  public Decorrelator(
+      Algebra algebra,
+      RelNode outer,
+      Supplier<RelNode> domainSource,
+      Map<Expr, Expr> outerColumns) {
+    this.domainSource = domainSource;
     this.algebra = algebra;
     this.converter = algebra.getConverter();
     this.outer = outer;
@@ -84,7 +96,8 @@ public final class Decorrelator {
       // Above the join, the value is computed for an outer row without a group too, and for no
       // other
       // row: the check for several rows must not fail on a value that the outer query lacks.
-      PulledUp grouped = pullUpThroughAggregate(aggregate);
+      PulledUp grouped =
+          correlation.isUsedBy(aggregate) ? pullUpThroughAggregate(aggregate) : pullUp(aggregate);
       List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
       return appendColumns(
           joinOuter(
@@ -164,7 +177,10 @@ public final class Decorrelator {
   }
 
   private @Nullable PulledUp pullUpThroughProject(Project project) {
-    PulledUp input = correlation.isUsedDirectlyBy(project) ? null : pullUp(project.getInput());
+    // Below the predicates, it would also be computed for the rows that no outer row selects.
+    boolean canFail = project.getProjects().stream().anyMatch(EngineOperators::canFail);
+    PulledUp input =
+        canFail || correlation.isUsedDirectlyBy(project) ? null : pullUp(project.getInput());
     if (input == null) {
       return null;
     }
@@ -215,7 +231,8 @@ public final class Decorrelator {
 
   private PulledUp pushDownDomain(RelNode subquery) {
     List<Expr> placeholders = List.copyOf(correlation.getOuterColumns().keySet());
-    RelNode unnested = new DomainPushDown(algebra, outer, correlation).pushInto(subquery);
+    RelNode unnested =
+        new DomainPushDown(algebra, domainSource.get(), correlation).pushInto(subquery);
     return new PulledUp(
         moveLeadingColumnsToEnd(unnested, placeholders.size()),
         Algebra.matchLeadingColumns(placeholders, Algebra.getWidth(subquery)));

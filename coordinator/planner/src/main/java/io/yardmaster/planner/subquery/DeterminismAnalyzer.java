@@ -8,6 +8,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.ExpressionConverter;
+import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.SortExpression;
@@ -32,7 +33,7 @@ import org.apache.calcite.rel.core.Union;
  * Finds what can differ between two evaluations of a plan over the same data, because rows reach an
  * operator in no fixed order. It is conservative: it knows no unique keys, so any sort key can tie.
  */
-final class DeterminismAnalyzer {
+public final class DeterminismAnalyzer {
   private static final String WINDOW_TIES =
       "a window function or correlated LIMIT whose ORDER BY can have ties";
 
@@ -45,9 +46,8 @@ final class DeterminismAnalyzer {
   private final boolean prefersRowNumbers;
 
   /**
-   * The causes of nondeterminism in an operator's output, worded for an error message. Without a
-   * {@code rowCause}, the columns without a cause form the same multiset of rows in every
-   * evaluation.
+   * The causes of nondeterminism in an operator's output, worded for EXPLAIN. Without a {@code
+   * rowCause}, the columns without a cause form the same multiset of rows in every evaluation.
    */
   private record Causes(Optional<String> rowCause, List<Optional<String>> columnCauses) {
     Optional<String> findCause(List<Expr> expressions) {
@@ -89,24 +89,29 @@ final class DeterminismAnalyzer {
     this.prefersRowNumbers = prefersRowNumbers;
   }
 
-  /** Returns an operation that can make two evaluations of {@code node} return different rows. */
-  static Optional<String> findNondeterminism(ExpressionConverter converter, RelNode node) {
+  /**
+   * Returns an operation that can make the {@code columns} of two evaluations of {@code node}
+   * differ.
+   */
+  public static Optional<String> findNondeterminism(
+      ExpressionConverter converter, RelNode node, List<Integer> columns) {
     return new DeterminismAnalyzer(converter, /* prefersRowNumbers= */ false)
-        .findOutputCause(node)
+        .findOutputCause(node, columns)
         .filter(
             _ ->
                 new DeterminismAnalyzer(converter, /* prefersRowNumbers= */ true)
-                    .findOutputCause(node)
+                    .findOutputCause(node, columns)
                     .isPresent());
   }
 
-  private Optional<String> findOutputCause(RelNode node) {
-    return analyzeNode(node).findMultisetCause(Algebra.getColumns(node));
+  private Optional<String> findOutputCause(RelNode node, List<Integer> columns) {
+    return analyzeNode(node)
+        .findMultisetCause(columns.stream().map(Algebra.getColumns(node)::get).toList());
   }
 
   private Causes analyzeNode(RelNode node) {
     return switch (node) {
-      case SourceNode _ ->
+      case SourceNode _, SharedNode _ ->
           new Causes(
               Optional.empty(), Collections.nCopies(Algebra.getWidth(node), Optional.empty()));
       case Filter filter -> analyzeFilter(filter);

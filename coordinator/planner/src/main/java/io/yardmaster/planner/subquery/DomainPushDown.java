@@ -17,6 +17,7 @@ import io.yardmaster.planner.expression.WindowExpression;
 import io.yardmaster.planner.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class DomainPushDown {
   private final List<Expr> domainColumns;
   private final Map<Expr, Expr> domainColumnsByPlaceholder = new HashMap<>();
 
+  /** An operator with several parents keeps them, so that they still see the same rows. */
+  private final IdentityHashMap<RelNode, RelNode> rewrittenNodes = new IdentityHashMap<>();
+
   DomainPushDown(Algebra algebra, RelNode outer, Correlation correlation) {
     this.algebra = algebra;
     this.converter = algebra.getConverter();
@@ -55,6 +59,15 @@ final class DomainPushDown {
 
   /** Returns each domain value followed by each row that {@code node} has for that value. */
   RelNode pushInto(RelNode node) {
+    RelNode rewritten = rewrittenNodes.get(node);
+    if (rewritten == null) {
+      rewritten = rewriteNode(node);
+      rewrittenNodes.put(node, rewritten);
+    }
+    return rewritten;
+  }
+
+  private RelNode rewriteNode(RelNode node) {
     if (!correlation.isUsedBy(node)) {
       return algebra.createJoin(JoinRelType.INNER, domain, node, List.of());
     }

@@ -10,12 +10,15 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.PlanNode;
+import io.yardmaster.query.operator.SharedRows;
 import io.yardmaster.query.plan.PhysicalPlan;
 import io.yardmaster.query.resource.AttemptResources;
 import io.yardmaster.resultcache.store.CacheReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,13 @@ final class QueryAttempt implements AutoCloseable {
   private final List<Operator> operators = new ArrayList<>();
 
   private final Queue<Batch> bufferedBatches = new ArrayDeque<>(2);
+
+  /**
+   * By id: the input of the first reference to each shared relation, which is the one that runs.
+   */
+  private final Map<Integer, PhysicalPlan> sharedInputs = new HashMap<>();
+
+  private final Map<Integer, SharedRows> sharedRows = new HashMap<>();
   private @Nullable Operator root;
 
   QueryAttempt(
@@ -81,6 +91,7 @@ final class QueryAttempt implements AutoCloseable {
   @Override
   public void close() {
     operators.forEach(Operator::close);
+    sharedRows.values().forEach(SharedRows::close);
     resources.releaseMemory();
   }
 
@@ -95,6 +106,10 @@ final class QueryAttempt implements AutoCloseable {
 
   /** Broadcasts come first, because no plan can go on with one that is too large. */
   private void computeBroadcasts(PhysicalPlan node) {
+    if (node instanceof PhysicalPlan.Operation(LogicalPlan.Shared shared, List<PhysicalPlan> inputs)
+        && sharedInputs.putIfAbsent(shared.id(), inputs.getFirst()) != null) {
+      return;
+    }
     node.getInputs().forEach(this::computeBroadcasts);
     if (node instanceof PhysicalPlan.Broadcast broadcast) {
       launcher.addBroadcast(broadcast, computeRows(broadcast));
@@ -124,6 +139,8 @@ final class QueryAttempt implements AutoCloseable {
     List<PlanNodeOperator> inputs = new ArrayList<>();
     Operator operator =
         switch (node) {
+          case PhysicalPlan.Operation(LogicalPlan.Shared shared, _) ->
+              getSharedRows(shared.id()).createReader();
           case PhysicalPlan.Operation operation -> {
             StateMerge merge =
                 operation.operator() instanceof LogicalPlan.Aggregate aggregate
@@ -155,6 +172,16 @@ final class QueryAttempt implements AutoCloseable {
     operators.add(monitored);
     profile.addOperator(node, monitored);
     return monitored;
+  }
+
+  private SharedRows getSharedRows(int id) {
+    SharedRows rows = sharedRows.get(id);
+    if (rows == null) {
+      Operator input = createOperator(requireNonNull(sharedInputs.get(id)), null);
+      rows = resources.getOperatorFactory().createSharedRows(input, resources.createReservation());
+      sharedRows.put(id, rows);
+    }
+    return rows;
   }
 
   private void checkGatheredBytes(PhysicalPlan.Gather gather, long byteCount) {

@@ -24,6 +24,7 @@ final class FunnelAccumulator implements Accumulator {
   private static final long NO_CHAIN = Long.MIN_VALUE;
 
   private final GroupValues values;
+  private final TiedEvents ties;
 
   /** The start time of the open chain of each length. */
   private final long[] startMicros = new long[Long.SIZE];
@@ -41,6 +42,7 @@ final class FunnelAccumulator implements Accumulator {
             ExternalSorter.createKeys(List.of(TIME_COLUMN, EVENTS_COLUMN)),
             workspace,
             bufferBytes);
+    ties = new TiedEvents(workspace);
   }
 
   @Override
@@ -66,6 +68,7 @@ final class FunnelAccumulator implements Accumulator {
     for (int group = 0; group < groupCount; group++) {
       results.appendObject(values.advanceInGroup(group) ? (Object) findLongestChain(group) : null);
     }
+    ties.releaseMemory();
     return results.build();
   }
 
@@ -79,17 +82,59 @@ final class FunnelAccumulator implements Accumulator {
     Arrays.fill(startMicros, NO_CHAIN);
     Arrays.fill(previousStartMicros, NO_CHAIN);
     int maxLength = 0;
-    long previousMicros = Long.MIN_VALUE;
-    do {
+    for (boolean hasRow = true; hasRow; ) {
       long timeMicros = values.getLong(TIME_COLUMN);
-      if (mode != FunnelMode.INCREASE || timeMicros > previousMicros) {
-        System.arraycopy(startMicros, 1, previousStartMicros, 1, maxLength);
-      }
+      ties.clear();
+      do {
+        ties.addRow(values.getLong(EVENTS_COLUMN));
+        hasRow = values.advanceInGroup(group);
+      } while (hasRow && values.getLong(TIME_COLUMN) == timeMicros);
       previousStartMicros[0] = timeMicros;
-      previousMicros = timeMicros;
-      maxLength = applyRow(timeMicros, values.getLong(EVENTS_COLUMN), maxLength);
-    } while (values.advanceInGroup(group));
+      System.arraycopy(startMicros, 1, previousStartMicros, 1, maxLength);
+      maxLength =
+          mode == FunnelMode.DEFAULT && ties.isAmbiguous()
+              ? matchTies(timeMicros, maxLength)
+              : applyTies(timeMicros, maxLength);
+    }
     return maxLength;
+  }
+
+  /** No row ends a chain, so each takes the tied rows in the order that extends it most. */
+  private int matchTies(long timeMicros, int maxLength) {
+    int newMaxLength = maxLength;
+    for (int length = 0; length <= maxLength; length++) {
+      int newLength = length + (isOpen(length, timeMicros) ? ties.matchEvents(length) : 0);
+      for (int index = length + 1; index <= newLength; index++) {
+        startMicros[index] = Math.max(startMicros[index], previousStartMicros[length]);
+      }
+      newMaxLength = Math.max(newMaxLength, newLength);
+    }
+    return newMaxLength;
+  }
+
+  /** Applies the tied rows in one order, which suits the longest chain that they continue. */
+  private int applyTies(long timeMicros, int maxLength) {
+    if (ties.isAmbiguous()) {
+      int length = maxLength;
+      while (length > 0 && !(isOpen(length, timeMicros) && ties.matchEvents(length) > 0)) {
+        length--;
+      }
+      ties.sortForChain(length);
+    }
+    int newMaxLength = maxLength;
+    for (int row = 0; row < ties.getRows().size(); row++) {
+      if (row > 0 && mode != FunnelMode.INCREASE) {
+        System.arraycopy(startMicros, 1, previousStartMicros, 1, newMaxLength);
+      }
+      newMaxLength = applyRow(timeMicros, ties.getRows().getLong(row), newMaxLength);
+    }
+    return newMaxLength;
+  }
+
+  /** Returns whether a chain of {@code length} events can continue at {@code timeMicros}. */
+  private boolean isOpen(int length, long timeMicros) {
+    return previousStartMicros[length] != NO_CHAIN
+        && timeMicros - previousStartMicros[length] <= windowMicros;
   }
 
   /** Extends or ends the chains of up to {@code maxLength} events, and returns the new maximum. */
@@ -98,10 +143,7 @@ final class FunnelAccumulator implements Accumulator {
     for (int length = maxLength; length >= 0; length--) {
       long chainStartMicros = previousStartMicros[length];
       long nextEvent = 1L << length;
-      boolean isExtended =
-          (events & nextEvent) != 0
-              && chainStartMicros != NO_CHAIN
-              && timeMicros - chainStartMicros <= windowMicros;
+      boolean isExtended = (events & nextEvent) != 0 && isOpen(length, timeMicros);
       if (isExtended) {
         startMicros[length + 1] = Math.max(startMicros[length + 1], chainStartMicros);
         newMaxLength = Math.max(newMaxLength, length + 1);

@@ -58,6 +58,8 @@ public final class LocalOperatorFactory {
     return switch (plan) {
       case LogicalPlan.Scan _ ->
           throw new IllegalArgumentException("Only storage nodes run a scan");
+      case LogicalPlan.Shared _ ->
+          throw new IllegalArgumentException("A shared relation needs createSharedRows");
       case LogicalPlan.Values values -> createValues(values);
       case LogicalPlan.UnionAll _ -> new UnionAllOperator(inputs.getFirst().getTypes(), inputs);
       case LogicalPlan.Filter filter ->
@@ -80,6 +82,10 @@ public final class LocalOperatorFactory {
               createWorkspace(memory),
               (batches, workspace) -> new WindowEvaluation(window, batches, workspace));
     };
+  }
+
+  public SharedRows createSharedRows(Operator input, MemoryReservation memory) {
+    return new SharedRows(input, createWorkspace(memory));
   }
 
   private static Operator createAggregate(

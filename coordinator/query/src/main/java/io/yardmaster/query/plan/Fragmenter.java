@@ -77,7 +77,8 @@ public final class Fragmenter {
       case LogicalPlan.Values _,
           LogicalPlan.UnionAll _,
           LogicalPlan.Window _,
-          LogicalPlan.Explode _ ->
+          LogicalPlan.Explode _,
+          LogicalPlan.Shared _ ->
           planOnCoordinator(plan);
     };
   }

@@ -115,7 +115,7 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
         }
         // An element is a part of the argument that it replaces.
         case LogicalPlan.Explode _ -> lengths = Arrays.copyOf(lengths, plan.types().size());
-        case LogicalPlan.Sort _, LogicalPlan.UnionAll _ -> {}
+        case LogicalPlan.Sort _, LogicalPlan.Shared _, LogicalPlan.UnionAll _ -> {}
         case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
           // They select or concatenate their input, and the engine counts their memory.
           long maxLength = Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max);

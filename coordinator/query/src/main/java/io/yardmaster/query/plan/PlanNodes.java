@@ -29,7 +29,8 @@ public final class PlanNodes {
           LogicalPlan.Values _,
           LogicalPlan.UnionAll _,
           LogicalPlan.Window _,
-          LogicalPlan.Explode _ ->
+          LogicalPlan.Explode _,
+          LogicalPlan.Shared _ ->
           throw new IllegalArgumentException(
               "Not an operation of a fragment: " + operator.getClass().getSimpleName());
     };

@@ -91,6 +91,8 @@ public final class PlanPrinter {
               throw new IllegalArgumentException("A scan is not an operation");
           case LogicalPlan.Values values -> "Values rows=" + (long) values.estimatedRowCount();
           case LogicalPlan.UnionAll _ -> "UnionAll";
+          case LogicalPlan.Shared shared ->
+              "Shared id=%d cause='%s'".formatted(shared.id(), shared.cause());
           case LogicalPlan.Filter filter ->
               "Filter " + formatExpression(filter.predicate(), columns);
           case LogicalPlan.Join join -> formatJoin(join, columns);

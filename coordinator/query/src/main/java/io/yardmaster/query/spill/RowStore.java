@@ -67,7 +67,8 @@ public final class RowStore {
     if (batch.getRowCount() > Integer.MAX_VALUE - Batch.TARGET_ROW_COUNT - rowCount) {
       throw new YardmasterException(
           ErrorCode.LIMIT_EXCEEDED,
-          "One partition of a window needs more than rowCount=%d stored rows".formatted(rowCount));
+          "A shared relation or one partition of a window needs more than rowCount=%d stored rows"
+              .formatted(rowCount));
     }
     PageFile.splitIntoPages(batch, bufferBytes, this::addPage);
   }

@@ -1,0 +1,176 @@
+package io.yardmaster.planner.optimizer;
+
+import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.SharedNode;
+import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.subquery.DeterminismAnalyzer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/**
+ * The relations of one plan that are computed once, because two evaluations could differ.
+ *
+ * <p>The binder gives an operator several parents wherever they must see the same rows: for the
+ * references to a common table expression or view, for grouping sets, and for a subquery's domain.
+ * A deterministic operator is still evaluated for each parent, which storage nodes can do in
+ * parallel.
+ */
+final class SharedRelations {
+  private final Algebra algebra;
+  private final UnaryOperator<RelNode> preparation;
+  private final IdentityHashMap<RelNode, List<RelNode>> parents = new IdentityHashMap<>();
+  private final IdentityHashMap<RelNode, RelNode> replacements = new IdentityHashMap<>();
+
+  /** By id. A relation refers only to those before it. */
+  private final List<Relation> relations = new ArrayList<>();
+
+  /** A relation, and what its references need of it. */
+  static final class Relation {
+    private final String cause;
+    private final SortedSet<Integer> usedColumns = new TreeSet<>();
+    private final Set<Expr> filters = new LinkedHashSet<>();
+    private RelNode definition;
+
+    private Relation(String cause, RelNode definition) {
+      this.cause = cause;
+      this.definition = definition;
+    }
+
+    String getCause() {
+      return cause;
+    }
+
+    RelNode getDefinition() {
+      return definition;
+    }
+
+    /** Returns the index that {@code column} has once the definition is optimized. */
+    int getOutputIndex(int column) {
+      return usedColumns.headSet(column).size();
+    }
+  }
+
+  /** {@code preparation} rewrites a definition so that its rows can be estimated. */
+  SharedRelations(Algebra algebra, UnaryOperator<RelNode> preparation) {
+    this.algebra = algebra;
+    this.preparation = preparation;
+  }
+
+  /** Returns {@code root} with a {@link SharedNode} in the place of each such relation. */
+  RelNode extractRelations(RelNode root) {
+    findParents(root);
+    return replaceNode(root);
+  }
+
+  /** Reduces each relation to the rows and columns that the optimized {@code root} needs. */
+  void optimizeDefinitions(RelNode root, UnaryOperator<RelNode> optimizer) {
+    addUses(root);
+    for (Relation relation : relations.reversed()) {
+      List<Expr> conjuncts =
+          relation.filters.contains(Expressions.TRUE)
+              ? List.of()
+              : List.of(Expressions.createDisjunction(List.copyOf(relation.filters)));
+      List<Expr> columns = Algebra.getColumns(relation.definition);
+      relation.definition =
+          optimizer.apply(
+              algebra.createProjection(
+                  algebra.createFilter(relation.definition, conjuncts),
+                  relation.usedColumns.stream().map(columns::get).toList()));
+      addUses(relation.definition);
+    }
+  }
+
+  Relation getRelation(SharedNode reference) {
+    return relations.get(reference.getRelationId());
+  }
+
+  private void findParents(RelNode node) {
+    for (RelNode input : node.getInputs()) {
+      List<RelNode> inputParents = parents.computeIfAbsent(input, _ -> new ArrayList<>());
+      inputParents.add(node);
+      if (inputParents.size() == 1) {
+        findParents(input);
+      }
+    }
+  }
+
+  private RelNode replaceNode(RelNode node) {
+    RelNode replacement = replacements.get(node);
+    if (replacement != null) {
+      return replacement;
+    }
+    List<RelNode> inputs = node.getInputs().stream().map(this::replaceNode).toList();
+    replacement = inputs.equals(node.getInputs()) ? node : node.copy(node.getTraitSet(), inputs);
+    Optional<String> cause = findCause(replacement, parents.getOrDefault(node, List.of()));
+    if (cause.isPresent()) {
+      RelNode definition = preparation.apply(replacement);
+      replacement =
+          new SharedNode(
+              relations.size(), definition, ImmutableBitSet.range(Algebra.getWidth(node)).toList());
+      relations.add(new Relation(cause.get(), definition));
+    }
+    replacements.put(node, replacement);
+    return replacement;
+  }
+
+  /** Parents agree if the columns of all but one of them are the same in every evaluation. */
+  private Optional<String> findCause(RelNode node, List<RelNode> nodeParents) {
+    if (nodeParents.size() < 2) {
+      return Optional.empty();
+    }
+    Map<ImmutableBitSet, Optional<String>> causes = new HashMap<>();
+    return nodeParents.stream()
+        .map(parent -> findUsedColumns(parent, node))
+        .flatMap(
+            columns ->
+                causes
+                    .computeIfAbsent(
+                        columns,
+                        _ ->
+                            DeterminismAnalyzer.findNondeterminism(
+                                algebra.getConverter(), node, columns.asList()))
+                    .stream())
+        .skip(1)
+        .findFirst();
+  }
+
+  private static ImmutableBitSet findUsedColumns(RelNode parent, RelNode input) {
+    return switch (parent) {
+      case Project project -> RelOptUtil.InputFinder.bits(project.getProjects(), null);
+      case Aggregate aggregate -> ImmutableBitSet.of(RelOptUtil.getAllFields(aggregate));
+      default -> ImmutableBitSet.range(Algebra.getWidth(input));
+    };
+  }
+
+  private void addUses(RelNode node) {
+    if (node instanceof SharedNode reference) {
+      addUse(reference, Expressions.TRUE);
+    } else if (node instanceof Filter filter && filter.getInput() instanceof SharedNode reference) {
+      addUse(reference, algebra.getConverter().toEngine(filter.getCondition()));
+    } else {
+      node.getInputs().forEach(this::addUses);
+    }
+  }
+
+  private void addUse(SharedNode reference, Expr filter) {
+    Relation relation = getRelation(reference);
+    relation.usedColumns.addAll(reference.getColumns());
+    relation.filters.add(Expressions.mapColumns(filter, reference.getColumns()::get));
+  }
+}

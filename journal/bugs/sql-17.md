@@ -1,0 +1,17 @@
+# SQL-17: a correlated subquery failed on an excluded row
+
+**Found by** an independent tester (a model) of the planner and executor.
+
+**Symptom.** Error 1690 for text in a row that an IN subquery had removed.
+
+**Cause.** The domain of the subquery was read below semi joins and without limits, and a decorrelated select list was computed for keys
+that no outer row has.
+
+**Fix.** The domain is exact. A nondeterministic outer query is computed once ([SQL-4](sql-4.md)), which also ends its refusal with error
+1235. A subquery whose select list or aggregate argument can fail is restricted to the domain. What remains: the subquery's own WHERE clause
+has no order, and a SUM can overflow in a group that no outer row has. The manual says so.
+
+**Cost.** A subquery such as `(SELECT sum(a * b) ... WHERE t.k = o.k)` reads its outer query a second time, and so do the semi joins below a
+domain.
+
+**Test.** `repeated-relations.test`. `NondeterministicCorrelationTest` expects a shared relation where it expected a refusal.
