@@ -10,4 +10,5 @@
 
 **Cost.** Such an input is aggregated on the coordinator.
 
-**Test.** `repeated-relations.test`.
+**Test.** A line of `plans.txt`, and the long `GroupingSetInputTest`. The queries in `repeated-relations.test` passed without the fix
+too, because their small input arrived in the same order.

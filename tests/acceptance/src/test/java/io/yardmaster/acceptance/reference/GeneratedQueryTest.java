@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the answers to generated queries with DuckDB's, while loads change the tables. The
- * system properties {@code yardmaster.seed} and {@code yardmaster.queryCount} vary the long runs.
+ * system properties {@code yardmaster.seed} and {@code yardmaster.queryCount} vary the long runs,
+ * and {@code yardmaster.formCount} that of {@link QueryForms}.
  *
  * <p>An answer that differs passes only if DuckDB returns exactly that answer for the equivalent
  * text that {@link Grouping} writes. An error passes only if it is a documented refusal. Both cases
@@ -39,12 +41,13 @@ class GeneratedQueryTest {
   private static final int MAX_FAILURE_COUNT = 20;
   private static final int QUERIES_PER_DATA_SET = 1_000;
   private static final Pattern ORDERED_QUERY = Pattern.compile("ORDER BY [^()]*$");
-  private static final Pattern DOCUMENTED_REFUSAL =
-      Pattern.compile("the number of operators|the outer values are nondeterministic");
+  private static final Pattern DOCUMENTED_REFUSAL = Pattern.compile("the number of operators");
   private static final MathContext COMPARED_DIGITS = new MathContext(9);
 
   private final SplittableRandom random = new SplittableRandom(SEED);
   private final List<String> failures = new ArrayList<>();
+  private Function<Choices, String> generator =
+      choices -> new QueryGenerator(choices, List.of(), choices.nextInt(3)).generateStatement();
   private int comparedCount;
   private int nonEmptyCount;
   private int refusedByReferenceCount;
@@ -54,6 +57,13 @@ class GeneratedQueryTest {
   @Test
   void agreesWithDuckDb() throws SQLException {
     compareAnswers(TestCluster.getShared(), 300, true);
+  }
+
+  @Test
+  void agreesWithDuckDbInSpecialForms() throws SQLException {
+    generator = QueryForms::generateStatement;
+
+    compareAnswers(TestCluster.getShared(), Integer.getInteger("yardmaster.formCount", 240), true);
   }
 
   @Tag("long")
@@ -155,13 +165,13 @@ class GeneratedQueryTest {
     }
   }
 
-  private static String generateStatement(long querySeed, int variant, boolean separatesTotalRows) {
+  private String generateStatement(long querySeed, int variant, boolean separatesTotalRows) {
     Choices choices =
         new Choices(
             new SplittableRandom(querySeed),
             new SplittableRandom(~querySeed + variant),
             separatesTotalRows);
-    return new QueryGenerator(choices, List.of(), choices.nextInt(3)).generateStatement();
+    return generator.apply(choices);
   }
 
   private void compareAnswer(
@@ -206,6 +216,8 @@ class GeneratedQueryTest {
   private static String translateToDuckDb(String sql) {
     return sql.replace("<=>", "IS NOT DISTINCT FROM")
         .replace(" DIV ", " // ")
+        .replace("ndv(", "count(DISTINCT ")
+        .replace("(c0 ORDER BY 1)", "(c0 ORDER BY c0)")
         .replace("/*", "")
         .replace("*/", "");
   }
