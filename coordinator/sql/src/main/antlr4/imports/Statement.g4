@@ -41,7 +41,8 @@ sessionStatement
   | 'SET' variableAssignment (',' variableAssignment)*                           #setVariables
   | ('BEGIN' 'WORK'? | 'START' 'TRANSACTION' transactionMode?)                   #beginTransaction
   | ('COMMIT' | rollback='ROLLBACK') 'WORK'?                                     #endTransaction
-  | ('LOCK' 'TABLES' tableLock (',' tableLock)* | 'UNLOCK' 'TABLES' | 'SYNC')    #noOperation
+  | ('LOCK' 'TABLES' tableLock (',' tableLock)* | 'UNLOCK' 'TABLES')             #lockTables
+  | 'SYNC'                                                                       #noOperation
   | 'KILL' ('CONNECTION' | queryOnly='QUERY')? INTEGER_LITERAL                   #kill
   ;
 
@@ -53,7 +54,7 @@ variableAssignment
     (expression | keyword=('DEFAULT' | 'ON' | 'BINARY'))                         #assignSystemVariable
   ;
 
-tableLock: qualifiedName ('READ' 'LOCAL'? | 'WRITE');
+tableLock: qualifiedName ('READ' local='LOCAL'? | write='WRITE');
 
 variableScope: global='GLOBAL' | 'SESSION' | 'LOCAL';
 

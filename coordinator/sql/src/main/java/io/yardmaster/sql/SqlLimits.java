@@ -9,7 +9,9 @@ import io.yardmaster.common.YardmasterException;
  */
 public final class SqlLimits {
   public static final int MAX_TEXT_LENGTH = 16 << 20;
-  public static final int MAX_TOKEN_COUNT = 1_000_000;
+
+  /** An INSERT of a dump has up to 1 MiB, and with one-digit values as many tokens. */
+  public static final int MAX_TOKEN_COUNT = 1 << 20;
 
   /** Parentheses and CASE expressions inside each other. */
   public static final int MAX_NESTING_DEPTH = 64;

@@ -71,6 +71,7 @@ class ConsoleTest {
     browser.findElement(By.cssSelector("#sign-in button")).click();
     waitForText("#summary", "2 of 2 nodes alive");
     browser.navigate().refresh();
+    browser.findElement(By.cssSelector("#sign-in button")).click();
     waitForText("#summary", "2 of 2 nodes alive");
     browser.findElement(By.id("sign-out")).click();
 

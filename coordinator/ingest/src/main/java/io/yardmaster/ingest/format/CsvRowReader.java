@@ -39,6 +39,9 @@ final class CsvRowReader {
   /** The index in {@code fields} of each value. */
   private int[] fieldIndexes;
 
+  /** Whether a skipped line has a text for each field. */
+  private boolean mayHaveSkippedHeader;
+
   CsvRowReader(Csv format, InputStream input, InputFields fields, RowConsumer consumer) {
     this.format = format;
     separator = Text.of(format.columnSeparator());
@@ -61,6 +64,12 @@ final class CsvRowReader {
       try {
         if (lineNumber <= format.skippedLineCount()) {
           checkSkippedLine(line);
+        } else if (line.getLength() == 0
+            && hasSingleTextField()
+            && recordCount >= format.headerRowCount()) {
+          recordCount++;
+          throw new InvalidRowException(
+              "the line is empty, and may be an empty string; remove it, write \"\" with the header enclose:\", or set max_filter_ratio");
         } else if (!isBlank(line)) {
           recordCount++;
           boolean quoted = quotedParser != null && quotedParser.containsQuote(line);
@@ -88,6 +97,11 @@ final class CsvRowReader {
         consumer.rejectRow(lineNumber, e.getReason(), line.toString());
       }
     }
+  }
+
+  private boolean hasSingleTextField() {
+    return fieldIndexes.length == 1
+        && fields.targets().get(fieldIndexes[0]) == InputFields.Target.TEXT_COLUMN;
   }
 
   private boolean isBlank(Text line) {
@@ -132,7 +146,7 @@ final class CsvRowReader {
     try {
       while (record.length() <= TextRow.MAX_BYTES) {
         String terminator = lines.getTerminator();
-        Text nextLine = lines.readLine();
+        Text nextLine = lines.readContinuationLine();
         if (nextLine == null) {
           break;
         }
@@ -246,6 +260,10 @@ final class CsvRowReader {
     }
     if (fields.explicit()
         && IntStream.range(0, indexes.length).allMatch(i -> indexes[i] < 0 || indexes[i] == i)) {
+      if (mayHaveSkippedHeader && Arrays.stream(indexes).allMatch(index -> index < 0)) {
+        throw new InvalidRowException(
+            "the header row names no field, and follows a skipped line that could be the header; remove skip_lines, or set format:csv and skip all lines before the data");
+      }
       return fieldIndexes;
     }
     throw new InvalidRowException(
@@ -259,6 +277,9 @@ final class CsvRowReader {
   private void checkSkippedLine(Text line) throws InvalidRowException {
     lines.checkEncoding();
     splitAtSeparators(line);
+    mayHaveSkippedHeader |=
+        values.size() == fields.getCount()
+            && values.stream().allMatch(value -> value != null && value.getLength() > 0);
     if (line.toString().indexOf('\r') >= 0) {
       throw new InvalidRowException("the skipped line contains CR; " + suggestHeader(line));
     }

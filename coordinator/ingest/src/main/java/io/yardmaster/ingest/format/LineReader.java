@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a stream at a delimiter of any length, which no CSV library does. With the delimiter LF it
- * accepts CRLF too, and it drops a leading byte order mark.
+ * accepts CRLF too, and it drops a byte order mark at the start of a record, where a concatenated
+ * file has one.
  */
 final class LineReader {
   private static final int INITIAL_BUFFER_BYTES = 1024;
@@ -37,6 +38,14 @@ final class LineReader {
    * until the next call.
    */
   @Nullable Text readLine() throws IOException {
+    Text line = readContinuationLine();
+    return line != null && line.startsWith(BYTE_ORDER_MARK)
+        ? line.slice(BYTE_ORDER_MARK.getLength(), line.getLength())
+        : line;
+  }
+
+  /** Like {@link #readLine}, but for a line within quotes, all of which is data. */
+  @Nullable Text readContinuationLine() throws IOException {
     int searchedBytes = 0;
     while (true) {
       int end = new Text(buffer, 0, limit).indexOf(delimiterBytes, position + searchedBytes);
@@ -77,9 +86,8 @@ final class LineReader {
     wellFormed &= line.isWellFormed();
     terminator = crlf ? "\r\n" : delimiter;
     position = nextPosition;
-    return ++lineNumber == 1 && line.startsWith(BYTE_ORDER_MARK)
-        ? line.slice(BYTE_ORDER_MARK.getLength(), length)
-        : line;
+    lineNumber++;
+    return line;
   }
 
   private boolean fillBuffer() throws IOException {

@@ -69,7 +69,7 @@ public final class ColumnValues {
       case TINYINT, SMALLINT, INT, BIGINT ->
           "an integer from %d to %d without separators"
               .formatted(Types.getMinLong(type), Types.getMaxLong(type));
-      case STRING -> "one JSON value";
+      case STRING -> "one JSON value of at most %d levels".formatted(JsonText.MAX_DEPTH);
       default -> "a number within the type's range, with a decimal point and no other separator";
     };
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import com.google.common.base.CharMatcher;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -15,9 +16,13 @@ import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.stream.ExpressionBinder.Field;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * derived one; a column takes the last slot with its name.
  */
 final class ColumnMapping {
+  private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'");
+
   private final Table table;
   private final StreamLoadOptions options;
   private final ExpressionBinder binder;
@@ -96,6 +104,7 @@ final class ColumnMapping {
     addSequenceSource(sequenceSlot);
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
     checkUnusedFields();
+    checkOmittedColumns();
   }
 
   /** Returns this mapping with {@code column} as the last column and the last field. */
@@ -193,7 +202,8 @@ final class ColumnMapping {
   private InputFields describeFields(FieldNames fieldNames) {
     List<Target> targets = new ArrayList<>();
     for (Field field : slots.subList(0, fieldNames.names().size())) {
-      if (Objects.equals(Types.STRING, field.columnType())) {
+      // By name, because a field that is assigned again has no column type.
+      if (Objects.equals(Types.STRING, findColumnType(field.name()))) {
         boolean holdsJson = ColumnValues.holdsJson(table.findColumn(field.name()).orElseThrow());
         targets.add(holdsJson ? Target.JSON_COLUMN : Target.TEXT_COLUMN);
       } else {
@@ -295,6 +305,41 @@ final class ColumnMapping {
             ignoredMarkerSlots.add(slot);
           }
         });
+  }
+
+  /** A misspelled name is a placeholder, and rows without their key would replace each other. */
+  private void checkOmittedColumns() {
+    TableDefinition definition = table.definition();
+    List<String> placeholders =
+        IntStream.range(0, fields.names().size())
+            .filter(slot -> !usedSlots.get(slot) && !ignoredMarkerSlots.contains(slot))
+            .mapToObj(fields.names()::get)
+            .toList();
+    List<ColumnDefinition> keys =
+        definition.getColumnsList().subList(0, definition.getKeyColumnCount());
+    if (definition.getKeyModel() != KeyModel.DUPLICATE
+        && !options.mapping().partial()
+        && (!placeholders.isEmpty() || Collections.disjoint(keys, columns))) {
+      for (ColumnDefinition key : keys) {
+        if (!columns.contains(key)
+            && key.getColumn().getNullable()
+            && RowConverter.getDefault(key, Instant.EPOCH, options.timeZone()) == null) {
+          throw createError(
+              "The header columns lacks the key column %1$s; list it, or assign %1$s=NULL"
+                  .formatted(key.getName()));
+        }
+      }
+    }
+    for (String name : placeholders) {
+      if (table
+          .findColumn(QUOTES.trimFrom(name))
+          .filter(column -> !columns.contains(column))
+          .isPresent()) {
+        throw createError(
+            "The header columns has quotes around the column %s; use backticks or none"
+                .formatted(name));
+      }
+    }
   }
 
   private Expr bindExpression(

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import io.micrometer.core.instrument.Timer;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -22,11 +23,18 @@ public final class TwoPhaseCommit {
   private final MasterClient master;
   private final Duration commitTimeout;
   private final SecondPhaseCommitter committer;
+  private final Timer visibleCommitTimer;
 
   public TwoPhaseCommit(LoadService loads) {
     master = loads.getTransactionContext().cluster().master();
     commitTimeout = loads.getTransactionContext().commitTimeout();
     committer = loads.getSecondPhaseCommitter();
+    visibleCommitTimer =
+        loads
+            .getTransactionContext()
+            .cluster()
+            .meterRegistry()
+            .timer("yardmaster.load.second.phase");
   }
 
   /** Commits, and waits up to the publish timeout until the rows are visible. */
@@ -36,8 +44,17 @@ public final class TwoPhaseCommit {
         before.getState() == TransactionState.PRECOMMITTED
             ? "commit successfully."
             : "is already %s, not pre-committed.".formatted(before.getState());
+    Timer.Sample sample = Timer.start();
     return committer
         .commitTransaction(txnId)
+        .whenComplete(
+            (status, failure) -> {
+              if (failure == null
+                  && before.getState() == TransactionState.PRECOMMITTED
+                  && status.getState() == TransactionState.VISIBLE) {
+                sample.stop(visibleCommitTimer);
+              }
+            })
         .thenApply(
             status ->
                 status.getState() == TransactionState.ABORTED

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads bodies with the fields id and note. Headers are written as "name:value name:value". */
 class InputFormatTest {
@@ -50,6 +51,7 @@ class InputFormatTest {
         arguments(QUOTED, "\"a\n\",\"b\n\"\"\n\"\n2,c", "a\n|b\n\"\n 2|c"),
         arguments(QUOTED + " escape:none", "1,\"C:\\\"", "1|C:\\"),
         arguments("column_separator::: enclose:'", "'1'::'a::\uE000\nb'", "1|a::\uE000\nb"),
+        arguments(QUOTED, "\uFEFF1,a\n\uFEFF2,\"b\n\uFEFFc\"", "1|a 2|b\n\uFEFFc"),
         arguments(COMMAS + " trim_double_quotes:true", "1,\"a\"", "1|a"),
         arguments(COMMAS + " trim_double_quotes:false", "1,\"a\"", "1|\"a\""),
         arguments(NAMED + " skip_lines:1", "Title\n\"Note\", ID\na,1", "1|a"),
@@ -108,6 +110,30 @@ class InputFormatTest {
   void namesCauseOfRejection(String headers, String body, String expectedMessage) {
     assertThatThrownBy(() -> readRows(headers, body.getBytes(UTF_8)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,note", "Number,Remark"})
+  void takesNoDataRowForSkippedHeader(String header) throws IOException {
+    InputFields fields = createFields(/* explicit= */ true);
+    String headers = NAMED + " skip_lines:1";
+
+    assertThatThrownBy(() -> readRows(headers, (header + "\n1,a\n2,b").getBytes(UTF_8), fields))
+        .hasMessageContaining("skip_lines");
+    assertThat(readRows(headers, ("Title,\n" + header + "\n1,a").getBytes(UTF_8), fields))
+        .isEqualTo("1|a");
+  }
+
+  @Test
+  void rejectsEmptyLineOnlyIfItCouldBeTheTextOfASingleField() throws IOException {
+    byte[] body = "1\n\n2".getBytes(UTF_8);
+    InputFields text = new InputFields(List.of("note"), false, List.of(Target.TEXT_COLUMN), false);
+    InputFields number = new InputFields(List.of("id"), false, List.of(Target.OTHER), false);
+
+    assertThatThrownBy(() -> readRows("", body, text))
+        .hasMessageContaining("Line 2: the line is empty");
+    assertThat(readRows(QUOTED, "\"\"\n".getBytes(UTF_8), text)).isEqualTo("|missing");
+    assertThat(readRows("", body, number)).isEqualTo("1|missing 2|missing");
   }
 
   @Test
@@ -171,8 +197,18 @@ class InputFormatTest {
     return readRows("compress_type:lz4", HexFormat.of().parseHex(hexBody));
   }
 
-  /** Delivers the body three bytes at a time, so that delimiters and characters are split. */
   private static String readRows(String headers, byte[] body) throws IOException {
+    return readRows(headers, body, createFields(/* explicit= */ false));
+  }
+
+  private static InputFields createFields(boolean explicit) {
+    return new InputFields(
+        List.of("id", "note"), explicit, List.of(Target.OTHER, Target.TEXT_COLUMN), false);
+  }
+
+  /** Delivers the body three bytes at a time, so that delimiters and characters are split. */
+  private static String readRows(String headers, byte[] body, InputFields fields)
+      throws IOException {
     FormatHeaders format =
         new FormatHeaders(
             new HeaderReader(
@@ -192,7 +228,12 @@ class InputFormatTest {
         new RowConsumer() {
           @Override
           public void acceptRow(long lineNumber, TextRow row) {
-            rows.add(row.getValue(0) + "|" + (row.isPresent(1) ? row.getValue(1) : "missing"));
+            rows.add(
+                row.getValue(0)
+                    + "|"
+                    + (fields.names().size() > 1 && row.isPresent(1)
+                        ? row.getValue(1)
+                        : "missing"));
           }
 
           @Override
@@ -202,11 +243,7 @@ class InputFormatTest {
         };
     format
         .readFormat()
-        .readRows(
-            format.readCompression().decompressStream(input),
-            new InputFields(
-                List.of("id", "note"), false, List.of(Target.OTHER, Target.TEXT_COLUMN), false),
-            consumer);
+        .readRows(format.readCompression().decompressStream(input), fields, consumer);
     return rows.toString();
   }
 }

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Iterators;
 import io.yardmaster.engine.EngineException;
+import io.yardmaster.engine.type.Types;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
@@ -27,7 +28,10 @@ public final class JsonDocuments {
               JsonFactory.builder()
                   .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_DEPTH)
+                          .maxNameLength(Types.MAX_STRING_BYTES)
+                          .build())
                   .streamWriteConstraints(
                       StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .build())

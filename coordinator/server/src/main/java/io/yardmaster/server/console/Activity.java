@@ -1,6 +1,7 @@
 package io.yardmaster.server.console;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
@@ -36,7 +37,10 @@ record Activity(Latencies loads, Latencies queries, List<RunningStatement> state
   static Activity collect(MeterRegistry registry, Collection<Session> sessions) {
     return new Activity(
         Latencies.ofTimers(
-            registry.find("yardmaster.load.duration").tag("status", "success").timers()),
+            ImmutableList.<Timer>builder()
+                .addAll(registry.find("yardmaster.load.duration").tag("status", "success").timers())
+                .addAll(registry.find("yardmaster.load.second.phase").timers())
+                .build()),
         Latencies.ofTimers(
             registry.find("yardmaster.statement.duration").tag("kind", "query").timers()),
         sessions.stream()

@@ -41,6 +41,8 @@ final class MetricDescriptions implements MeterFilter {
       case "yardmaster.journal.snapshot" ->
           "Disk space of the journal's snapshots, with the labels";
       case "yardmaster.load.duration" -> "Time from the start of a load to its outcome, by status";
+      case "yardmaster.load.second.phase" ->
+          "Time from a two-phase load's commit request to its visibility";
       case "yardmaster.load.phase" -> "Time that successful loads spent in each phase";
       case "yardmaster.load.group.size" -> "Loads in each transaction of small loads";
       case "yardmaster.load.node.interval" -> "Wait that the nodes' compaction imposes on loads";

@@ -12,6 +12,7 @@ import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.statement.SqlSession;
 import io.yardmaster.statement.session.CharacterSet;
+import io.yardmaster.statement.session.ResultSink;
 import io.yardmaster.statement.session.Session;
 import io.yardmaster.statement.session.StatementRequest;
 import io.yardmaster.statement.session.StatementResult;
@@ -39,6 +40,8 @@ final class CommandProcessor implements AutoCloseable {
   private static final int COM_STMT_CLOSE = 0x19;
   private static final int COM_STMT_RESET = 0x1A;
   private static final int COM_SET_OPTION = 0x1B;
+  private static final int COM_STMT_FETCH = 0x1C;
+  private static final int CURSOR_TYPE_READ_ONLY = 1;
   private static final int OPTION_MULTI_STATEMENTS_ON = 0;
   private static final int MAX_PREPARED_STATEMENTS = 4_096;
   private static final int MAX_PARAMETER_COUNT = 0xFFFF;
@@ -98,8 +101,12 @@ final class CommandProcessor implements AutoCloseable {
       }
       case COM_STMT_PREPARE -> prepareStatement(QueryText.decode(payload, getCharacterSet()));
       case COM_STMT_EXECUTE -> executePrepared(getPreparedStatement(payload.readIntLE()), payload);
+      case COM_STMT_FETCH ->
+          fetchRows(getPreparedStatement(payload.readIntLE()), payload.readUnsignedIntLE());
       case COM_STMT_RESET -> {
-        getPreparedStatement(payload.readIntLE()).discardLongData();
+        PreparedStatement statement = getPreparedStatement(payload.readIntLE());
+        statement.discardLongData();
+        statement.closeCursor();
         writeOk();
       }
       // These two have no response, not even for an unknown statement.
@@ -172,6 +179,8 @@ final class CommandProcessor implements AutoCloseable {
 
   private void executePrepared(PreparedStatement statement, ByteBuf payload) {
     long length = (long) statement.getTextLength() + payload.readableBytes();
+    statement.closeCursor();
+    boolean requestsCursor = (payload.readByte() & CURSOR_TYPE_READ_ONLY) != 0;
     // First, because the client does not repeat the parameter types after a rejection.
     List<@Nullable Object> parameters = statement.readParameters(payload, getCharacterSet());
     TextMemory memory = packets.getCommandMemory();
@@ -182,8 +191,43 @@ final class CommandProcessor implements AutoCloseable {
     if (text.isQuery()) {
       memory.shrinkToQuery(length, text.getTokenCount());
     }
-    executeStatement(
-        new StatementRequest(text, parameters, statement.getDatabase()), RowFormat.BINARY, 0);
+    StatementRequest request = new StatementRequest(text, parameters, statement.getDatabase());
+    if (requestsCursor) {
+      executeIntoCursor(request, statement);
+    } else {
+      executeStatement(request, RowFormat.BINARY, 0);
+    }
+  }
+
+  private void executeIntoCursor(StatementRequest request, PreparedStatement statement) {
+    ResponseWriter.CursorResponse response =
+        responses.new CursorResponse(statement.openCursor(resources.admission()));
+    boolean isOpen = false;
+    try {
+      isOpen = response.finishResponse(runStatement(request, response), getStatus());
+    } finally {
+      if (!isOpen) {
+        statement.closeCursor();
+      }
+    }
+  }
+
+  private void fetchRows(PreparedStatement statement, long maxRowCount) {
+    ResultCursor cursor = statement.getCursor();
+    boolean hasRows = false;
+    try {
+      cursor.sendRows(maxRowCount, packets);
+      hasRows = cursor.hasRows();
+    } finally {
+      if (!hasRows) {
+        statement.closeCursor();
+      }
+    }
+    responses.writeEndOfRows(
+        getStatus()
+            | (hasRows
+                ? ResponseWriter.STATUS_CURSOR_EXISTS
+                : ResponseWriter.STATUS_LAST_ROW_SENT));
   }
 
   private void updateMaxPreparedLength() {
@@ -197,9 +241,14 @@ final class CommandProcessor implements AutoCloseable {
   private void executeStatement(StatementRequest request, RowFormat format, int extraStatus) {
     ResponseWriter.StatementResponse response =
         responses.beginResponse(format, getStatus() | extraStatus);
-    StatementResult result = session.executeStatement(request, response);
-    responses.setCharacterSet(session.getState().getVariables().getResultCharacterSet());
+    StatementResult result = runStatement(request, response);
     response.finishResponse(result, getStatus() | extraStatus);
+  }
+
+  private StatementResult runStatement(StatementRequest request, ResultSink sink) {
+    StatementResult result = session.executeStatement(request, sink);
+    responses.setCharacterSet(session.getState().getVariables().getResultCharacterSet());
+    return result;
   }
 
   private void prepareStatement(QueryText query) {

@@ -100,6 +100,9 @@ final class MysqlConnection implements Runnable {
             Packet.MAX_COMMAND_LENGTH,
             state.getVariables().getSeconds(SystemVariables.WAIT_TIMEOUT));
     int command = payload.readUnsignedByte();
+    if (command == COM_CHANGE_USER || command == COM_RESET_CONNECTION) {
+      state.endTransaction(/* rollback= */ true); // As in MySQL. A failure ends the connection.
+    }
     switch (command) {
       case COM_QUIT -> {
         return false;
@@ -129,6 +132,11 @@ final class MysqlConnection implements Runnable {
     Identity identity = handshake.authenticateClient(response);
     AuditLog.recordLogin(identity, "OK");
     startSession(identity, response.database(), response.characterSet());
+    findProcessor()
+        .orElseThrow()
+        .getSession()
+        .getState()
+        .setClientAttributes(response.attributes());
   }
 
   private void startSession(Identity identity, String database, CharacterSet characterSet) {

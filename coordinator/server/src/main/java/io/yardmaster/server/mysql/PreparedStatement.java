@@ -4,6 +4,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
@@ -32,6 +33,7 @@ final class PreparedStatement implements AutoCloseable {
   private int @Nullable [] parameterTypes;
   private long longDataBytes;
   private @Nullable YardmasterException longDataFailure;
+  private @Nullable ResultCursor cursor;
 
   /** {@code database} resolves unqualified names, even after the session has left it. */
   PreparedStatement(SqlText text, @Nullable String database, Budget memory) {
@@ -76,8 +78,7 @@ final class PreparedStatement implements AutoCloseable {
   /** Reads the rest of a {@code COM_STMT_EXECUTE} packet, and consumes the long data. */
   List<@Nullable Object> readParameters(ByteBuf payload, CharacterSet characterSet) {
     try {
-      // A server may decline the cursor in the flags. The iteration count is always 1.
-      payload.skipBytes(Byte.BYTES + Integer.BYTES);
+      payload.skipBytes(Integer.BYTES); // The iteration count is always 1.
       return parameterCount == 0 ? new ArrayList<>() : readValues(payload, characterSet);
     } finally {
       discardLongData();
@@ -93,8 +94,30 @@ final class PreparedStatement implements AutoCloseable {
     longDataFailure = null;
   }
 
+  ResultCursor openCursor(Admission admission) {
+    closeCursor();
+    cursor = new ResultCursor(admission);
+    return cursor;
+  }
+
+  ResultCursor getCursor() {
+    if (cursor == null) {
+      throw new ProtocolException(
+          MysqlError.STATEMENT_HAS_NO_OPEN_CURSOR, "The statement has no open cursor");
+    }
+    return cursor;
+  }
+
+  void closeCursor() {
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
+  }
+
   @Override
   public void close() {
+    closeCursor();
     discardLongData();
     memory.release(getRetainedBytes());
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
@@ -26,6 +27,8 @@ final class ResponseWriter {
   static final int STATUS_IN_TRANSACTION = 0x0001;
   static final int STATUS_AUTOCOMMIT = 0x0002;
   static final int STATUS_MORE_RESULTS = 0x0008;
+  static final int STATUS_CURSOR_EXISTS = 0x0040;
+  static final int STATUS_LAST_ROW_SENT = 0x0080;
 
   private static final Logger logger = LoggerFactory.getLogger(ResponseWriter.class);
   private static final int OK_HEADER = 0x00;
@@ -61,16 +64,14 @@ final class ResponseWriter {
     @Override
     public void acceptColumns(List<ResultColumn> columns) {
       packets.getCommandMemory().beginResult();
-      types = columns.stream().map(column -> ColumnType.fromColumn(column, characterSet)).toList();
-      WireFormat.writeLength(packets.beginPacket(), columns.size());
-      packets.endPacket();
+      types = getTypes(columns);
+      writeColumnCount(columns);
       writeColumnBlock(columns, initialStatus);
     }
 
     @Override
     public void acceptRows(Batch batch) {
-      Vector[] columns = new Vector[batch.getColumnCount()];
-      Arrays.setAll(columns, batch::getColumn);
+      Vector[] columns = getVectors(batch);
       for (int row = 0; row < batch.getRowCount(); row++) {
         format.writeRow(packets.beginPacket(), columns, types, row, characterSet);
         packets.endPacket();
@@ -83,6 +84,48 @@ final class ResponseWriter {
       } else {
         writeOk(result, status);
       }
+    }
+  }
+
+  /**
+   * Puts a statement's rows into a cursor. Drivers disagree on the packets of a declined cursor, so
+   * none is declined.
+   */
+  final class CursorResponse implements ResultSink {
+    private final ResultCursor cursor;
+    private List<ResultColumn> columns = List.of();
+    private List<ColumnType> types = List.of();
+
+    CursorResponse(ResultCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    @Override
+    public void acceptColumns(List<ResultColumn> resultColumns) {
+      columns = resultColumns;
+      types = getTypes(columns);
+    }
+
+    @Override
+    public void acceptRows(Batch batch) {
+      Vector[] vectors = getVectors(batch);
+      ByteBuf encodedRow = Unpooled.buffer();
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        RowFormat.BINARY.writeRow(encodedRow.clear(), vectors, types, row, characterSet);
+        cursor.appendRow(encodedRow);
+      }
+    }
+
+    /** Returns whether the statement had a result set, and so has opened the cursor. */
+    boolean finishResponse(StatementResult result, int status) {
+      if (columns.isEmpty()) {
+        writeOk(result, status);
+        return false;
+      }
+      writeColumnCount(columns);
+      writeColumns(columns);
+      writeEndOfRows(status | STATUS_CURSOR_EXISTS);
+      return true;
     }
   }
 
@@ -167,11 +210,30 @@ final class ResponseWriter {
     packets.endPacket();
   }
 
-  private void writeColumnBlock(List<ResultColumn> columns, int status) {
+  private List<ColumnType> getTypes(List<ResultColumn> columns) {
+    return columns.stream().map(column -> ColumnType.fromColumn(column, characterSet)).toList();
+  }
+
+  private static Vector[] getVectors(Batch batch) {
+    Vector[] vectors = new Vector[batch.getColumnCount()];
+    Arrays.setAll(vectors, batch::getColumn);
+    return vectors;
+  }
+
+  private void writeColumnCount(List<ResultColumn> columns) {
+    WireFormat.writeLength(packets.beginPacket(), columns.size());
+    packets.endPacket();
+  }
+
+  private void writeColumns(List<ResultColumn> columns) {
     for (ResultColumn column : columns) {
       beginColumnPacket(column);
       packets.endPacket();
     }
+  }
+
+  private void writeColumnBlock(List<ResultColumn> columns, int status) {
+    writeColumns(columns);
     if (!columns.isEmpty() && !handshake.getCapabilities().contains(Capabilities.DEPRECATE_EOF)) {
       writeEndOfRows(status);
     }

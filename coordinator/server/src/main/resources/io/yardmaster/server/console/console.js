@@ -23,10 +23,13 @@ const LABEL_MEANINGS = {
 };
 
 const rateHistories = { loads: [], queries: [] };
+let authorization; // Only in memory: a browser writes sessionStorage to disk.
 let pollTimer;
 let pollGeneration = 0;
 let labelGeneration = 0;
-let failoverTimeMillis;
+let refreshLabel;
+let failover;
+let lastMasterTimeMillis;
 let overview;
 let selectedNodeIndex;
 
@@ -37,7 +40,6 @@ const hasMaster = () => ["LEADER", "FOLLOWER", "OBSERVER"].includes(overview.jou
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 
 function formatMillis(millis) {
-  if (millis === undefined) return "–";
   return millis < 1000 ? `${formatNumber(millis)} ms` : `${formatNumber(millis / 1000)} s`;
 }
 
@@ -46,13 +48,15 @@ function updateText(element, text) {
   if (element.textContent !== String(text)) element.textContent = text;
 }
 
-function containsSelection(element) {
-  const selection = getSelection();
-  return !selection.isCollapsed && element.contains(selection.anchorNode);
+/** Keeps the elements that `parent` has, so that a selection in unchanged text survives. */
+function updateChildren(parent, tagName, items, updateChild) {
+  while (parent.children.length > items.length) parent.lastElementChild.remove();
+  items.forEach((item, index) =>
+    updateChild(parent.children[index] ?? parent.appendChild(document.createElement(tagName)), item));
 }
 
 async function fetchData(path, timeoutMillis) {
-  const headers = { authorization: sessionStorage.authorization };
+  const headers = { authorization };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMillis) });
   const envelope = await response.json();
   if (envelope.code !== 0) throw Object.assign(new Error(envelope.data ?? envelope.msg), { status: envelope.code });
@@ -81,36 +85,30 @@ function measureTraffic(kind, coordinators, previous) {
       countsAtMostMillis[bound] = (countsAtMostMillis[bound] ?? 0) + total - (before.countsAtMostMillis[bound] ?? 0);
     }
   }
-  return { rate: computeRate(count, previous), buckets: Object.entries(countsAtMostMillis) };
+  return { count, rate: computeRate(count, previous), buckets: Object.entries(countsAtMostMillis) };
 }
 
 function computeRate(count, previous) {
   return count > 0 ? (1000 * count) / (overview.timeMillis - previous.timeMillis) : 0;
 }
 
-/** Interpolates within a bucket, as Prometheus's histogram_quantile does. */
-function estimateQuantile(buckets, quantile) {
-  const rank = quantile * (buckets.at(-1)?.[1] ?? 0);
-  if (rank === 0) return undefined;
-  const index = buckets.findIndex(([, count]) => count >= rank);
+/** Interpolates within a bucket, as Prometheus's histogram_quantile does. `count` includes slower requests. */
+function formatQuantile(buckets, count, quantile) {
+  const rank = quantile * count;
+  if (rank === 0) return "–";
+  const index = buckets.findIndex(([, bucketCount]) => bucketCount >= rank);
+  if (index < 0) return `over ${formatMillis(Number(buckets.at(-1)[0]))}`;
   const [lowerBound, lowerCount] = buckets[index - 1] ?? [0, 0];
   const [upperBound, upperCount] = buckets[index];
-  return Number(lowerBound) + ((upperBound - lowerBound) * (rank - lowerCount)) / (upperCount - lowerCount);
+  return formatMillis(Number(lowerBound) + ((upperBound - lowerBound) * (rank - lowerCount)) / (upperCount - lowerCount));
 }
 
-/** A table stays as it is while text in it is selected. */
 function renderRows(selector, rows) {
-  const body = find(selector);
-  if (containsSelection(body)) return;
-  body.replaceChildren();
-  for (const cells of rows) {
-    const row = body.insertRow();
-    for (const text of cells) row.insertCell().textContent = text;
-  }
+  updateChildren(find(selector), "tr", rows, (row, cells) => updateChildren(row, "td", cells, updateText));
 }
 
 function renderTraffic(kind, previous) {
-  const { rate, buckets } = measureTraffic(kind, overview.coordinators, previous);
+  const { count, rate, buckets } = measureTraffic(kind, overview.coordinators, previous);
   const history = [...rateHistories[kind], { rate, startMillis: previous.timeMillis }].slice(-CHART_POINT_COUNT);
   rateHistories[kind] = history;
   const rates = history.map((point) => point.rate);
@@ -121,8 +119,8 @@ function renderTraffic(kind, previous) {
   ]);
   find(`#${kind} polyline`).setAttribute("points", points.join(" "));
   setText(`#${kind} .rate`, formatNumber(rate));
-  setText(`#${kind} .p50`, formatMillis(estimateQuantile(buckets, 0.5)));
-  setText(`#${kind} .p99`, formatMillis(estimateQuantile(buckets, 0.99)));
+  setText(`#${kind} .p50`, formatQuantile(buckets, count, 0.5));
+  setText(`#${kind} .p99`, formatQuantile(buckets, count, 0.99));
   const failureRate = measureCounter((traffic) => (kind === "loads" ? traffic.failedLoads : traffic.failedQueries), previous);
   setText(`#${kind} .failures`, `${formatNumber(failureRate)} failures per second.`);
   find(`#${kind} .failures`).classList.toggle("failing", failureRate > 0);
@@ -139,8 +137,8 @@ function renderCoordinators(previous) {
   renderRows("#coordinators", overview.coordinators.map((member) => [
     member.name || member.address,
     describeRole(member),
-    formatNumber(measureTraffic("loads", [member], previous).rate),
-    formatNumber(measureTraffic("queries", [member], previous).rate),
+    ...["loads", "queries"].map((kind) =>
+      (member.activity && previous !== overview ? formatNumber(measureTraffic(kind, [member], previous).rate) : "–")),
   ]));
 }
 
@@ -216,8 +214,8 @@ function* listAlerts() {
     yield `No master (${journal.state}): ${journal.detail || "an election is running, or a majority is unreachable"}. ` +
       `The state of nodes, tablets and repair is ${age}.`;
   }
-  if (timeMillis - failoverTimeMillis < FAILOVER_NOTICE_MILLIS) {
-    yield `A new master began epoch ${overview.epoch} at about ${formatTime(failoverTimeMillis)}.`;
+  if (timeMillis - failover?.latestMillis < FAILOVER_NOTICE_MILLIS) {
+    yield `A new master began epoch ${overview.epoch} between ${formatTime(failover.earliestMillis)} and ${formatTime(failover.latestMillis)}.`;
   }
   for (const member of coordinators.filter(({ activity }) => !activity)) {
     yield `${member.name || member.address} is unreachable, so its traffic and failed loads are missing.`;
@@ -240,16 +238,16 @@ function renderSummary() {
   find("#storage").classList.toggle("outdated", !hasMaster());
   setText("#repair", `Repair: ${formatNumber(repair.pendingTablets)} tablets pending, ` +
     `${repair.runningClones} clones running, ${formatNumber(repair.finishedClones)} finished in this epoch.`);
-  if (!containsSelection(find("#alerts"))) {
-    find("#alerts").replaceChildren(...Array.from(listAlerts(), (textContent) =>
-      Object.assign(document.createElement("li"), { textContent })));
-  }
+  updateChildren(find("#alerts"), "li", [...listAlerts()], updateText);
 }
 
 function renderOverview(latest) {
   const previous = overview ?? latest;
   overview = latest;
-  if (previous.epoch !== latest.epoch) failoverTimeMillis = latest.timeMillis;
+  if (previous.epoch !== latest.epoch) {
+    failover = { earliestMillis: lastMasterTimeMillis ?? previous.timeMillis, latestMillis: latest.timeMillis };
+  }
+  if (hasMaster()) lastMasterTimeMillis = latest.timeMillis;
   renderSummary();
   renderNodes();
   renderStatements();
@@ -265,13 +263,15 @@ function renderOverview(latest) {
   showPage({ isSignedIn: true });
 }
 
-function renderLostConnection() {
+function renderLostConnection(reason) {
+  if (!overview) return setText("#error", `No answer yet, and trying again: ${reason.message}`);
+  const problem = reason.status ? `has refused to answer (${reason.message})` : "has not answered";
   const links = overview.coordinators
     .filter((member) => member.name && member.name !== overview.ownName)
     .map((member) => Object.assign(document.createElement("a"),
       { href: `${location.protocol}//${member.httpAddress}/`, textContent: member.name }));
   find("#error").replaceChildren(
-    `${overview.ownName} has not answered since ${formatTime(overview.timeMillis)}, the time of the figures below.`, ...links);
+    `${overview.ownName} ${problem} since ${formatTime(overview.timeMillis)}, the time of the figures below.`, ...links);
   setText("#summary", "Disconnected");
   find("main").classList.add("outdated");
 }
@@ -292,21 +292,27 @@ async function pollOverview() {
   const generation = pollGeneration;
   const [{ value, reason }] = await Promise.allSettled([fetchData("console/overview", OVERVIEW_TIMEOUT_MILLIS)]);
   if (generation !== pollGeneration) return;
-  if (reason && (reason.status === 401 || !overview)) return signOut(reason.message);
+  if (reason?.status === 401) return signOut(reason.message);
   pollTimer = setTimeout(pollOverview, REFRESH_MILLIS);
-  if (reason) renderLostConnection();
-  else renderOverview(value);
+  if (reason) return renderLostConnection(reason);
+  renderOverview(value);
+  refreshLabel?.();
 }
 
 function signIn({ user, password }) {
-  sessionStorage.authorization = `Basic ${btoa(String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`)))}`;
+  authorization = `Basic ${btoa(String.fromCodePoint(...new TextEncoder().encode(`${user}:${password}`)))}`;
   pollOverview();
 }
 
 function signOut(message) {
   stopPolling();
-  sessionStorage.removeItem("authorization");
-  overview = undefined;
+  labelGeneration++;
+  authorization = overview = failover = lastMasterTimeMillis = refreshLabel = undefined;
+  Object.keys(rateHistories).forEach((kind) => (rateHistories[kind] = []));
+  document.querySelectorAll("#alerts, #nodes, tbody, #repair, #precommits, .failures, .caption")
+    .forEach((element) => element.replaceChildren());
+  document.querySelectorAll(".figures b").forEach((figure) => updateText(figure, "–"));
+  document.querySelectorAll("polyline").forEach((line) => line.removeAttribute("points"));
   find("#sign-in").elements.password.value = "";
   ["#summary", "#label-history"].forEach((selector) => setText(selector, ""));
   setText("#error", message);
@@ -321,13 +327,19 @@ function describeLabel({ state, txnId, table, partitionCount, timeMillis, abortR
   return `${state}. ${LABEL_MEANINGS[state]}${transaction}${failure}`;
 }
 
-async function lookUpLabel(fields) {
-  const generation = ++labelGeneration;
-  const label = fields.label.trim();
-  setText("#label-history", `${label}: looking it up…`);
+function lookUpLabel(fields) {
+  setText("#label-history", `${fields.label.trim()}: looking it up…`);
+  fetchLabel(fields, ++labelGeneration);
+}
+
+/** The next refresh repeats the lookup, once this one has ended. */
+async function fetchLabel(fields, generation) {
+  refreshLabel = undefined;
   const answer = await fetchData(`console/label?${new URLSearchParams(fields)}`, LABEL_TIMEOUT_MILLIS)
     .then(describeLabel, (error) => `no answer. ${error.message}`);
-  if (generation === labelGeneration) setText("#label-history", `${label}: ${answer}`);
+  if (generation !== labelGeneration) return;
+  setText("#label-history", `${fields.label.trim()}: ${answer}`);
+  refreshLabel = () => fetchLabel(fields, generation);
 }
 
 function handleForm(formSelector, action) {
@@ -337,7 +349,6 @@ function handleForm(formSelector, action) {
   });
 }
 
-if (sessionStorage.authorization) pollOverview();
 handleForm("#sign-in", signIn);
 handleForm("#label-search", lookUpLabel);
 find("#sign-out").addEventListener("click", () => signOut(""));

@@ -5,6 +5,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.base.Ascii;
 import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
@@ -140,14 +141,20 @@ public final class CatalogStatements {
     TableName name = context.resolveTableName(statement.qualifiedName());
     Table table =
         context.getTable(statement.force == null ? Privilege.LOAD_PRIV : Privilege.DROP_PRIV, name);
-    context.executeCommand(
-        Command.newBuilder()
-            .setTruncate(
-                Command.Truncate.newBuilder()
-                    .setTableId(table.id())
-                    .addAllPartitionNames(
-                        Clauses.decodePartitionNames(statement.partitionSelection()))
-                    .setForce(statement.force != null)));
+    Command.Truncate.Builder truncation =
+        Command.Truncate.newBuilder()
+            .setTableId(table.id())
+            .addAllPartitionNames(Clauses.decodePartitionNames(statement.partitionSelection()))
+            .setForce(statement.force != null);
+    try {
+      context.executeCommand(Command.newBuilder().setTruncate(truncation));
+    } catch (YardmasterException e) {
+      if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        context.markRowsCommitted();
+      }
+      throw e;
+    }
+    context.markRowsCommitted();
   }
 
   private void releaseLabels(CleanLabelContext statement) {

@@ -7,27 +7,68 @@ import static io.yardmaster.statement.support.SqlQuoting.quoteString;
 import static java.util.stream.Collectors.joining;
 
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
-import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.statement.support.Tables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Prints the statement that recreates a table or view. Tools such as SQLAlchemy parse the layout.
- */
+/** Prints the statement that recreates a table. Tools such as SQLAlchemy parse the layout. */
 public final class TablePrinter {
+  /** Half of the limit of a definition; the other half is for the columns. */
+  private static final int MAX_PARTITION_TEXT_LENGTH = 1 << 19;
+
   private TablePrinter() {}
 
+  /** Partitions that exceed the limits of one statement follow in ALTER TABLE statements. */
   public static String formatTable(Table table) {
+    List<List<String>> groups = groupPartitions(table);
+    StringBuilder text = new StringBuilder(formatCreation(table, groups.getFirst()));
+    for (List<String> group : groups.subList(1, groups.size())) {
+      // Dynamic partitioning may have created some of them.
+      text.append("\nALTER TABLE ")
+          .append(quoteIdentifier(table.name()))
+          .append(
+              group.stream()
+                  .map(partition -> "\nADD PARTITION IF NOT EXISTS " + partition)
+                  .collect(joining(",", "", ";")));
+    }
+    return text.toString();
+  }
+
+  /** Returns the text of each partition, in groups that fit one statement. */
+  private static List<List<String>> groupPartitions(Table table) {
+    List<ColumnDefinition> columns = Tables.getPartitionColumns(table.definition());
+    List<List<String>> groups = new ArrayList<>();
+    groups.add(new ArrayList<>());
+    int textLength = 0;
+    for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
+      String text =
+          quoteIdentifier(entry.name())
+              + " VALUES "
+              + formatPartitionValues(entry.definition(), columns)
+              + formatPartitionProperties(entry.definition(), table.definition());
+      if (groups.getLast().size() == PartitionDecoder.MAX_PARTITIONS_PER_STATEMENT
+          || (textLength > 0 && textLength + text.length() > MAX_PARTITION_TEXT_LENGTH)) {
+        groups.add(new ArrayList<>());
+        textLength = 0;
+      }
+      groups.getLast().add(text);
+      textLength += text.length();
+    }
+    return groups;
+  }
+
+  private static String formatCreation(Table table, List<String> partitions) {
     TableDefinition definition = table.definition();
     StringJoiner lines =
         new StringJoiner("\n").add("CREATE TABLE " + quoteIdentifier(table.name()) + " (");
@@ -43,7 +84,7 @@ public final class TablePrinter {
       lines.add("COMMENT " + quoteString(definition.getComment()));
     }
     if (definition.getPartitioning().getKind() != Partitioning.Kind.NONE) {
-      lines.add(formatPartitioning(table));
+      lines.add(formatPartitioning(table, partitions));
     }
     List<ColumnDefinition> hashColumns = Tables.getDistributionColumns(definition);
     lines.add(
@@ -57,15 +98,6 @@ public final class TablePrinter {
                 .map(property -> formatProperty(property.getKey(), property.getValue()))
                 .collect(joining(",\n", "PROPERTIES (\n", "\n);")))
         .toString();
-  }
-
-  public static String formatView(ViewDefinition view) {
-    return "CREATE VIEW "
-        + quoteIdentifier(view.getName())
-        + (view.getColumnNamesCount() == 0 ? "" : " " + quoteIdentifiers(view.getColumnNamesList()))
-        + (view.getComment().isEmpty() ? "" : " COMMENT " + quoteString(view.getComment()))
-        + " AS "
-        + view.getQueryText();
   }
 
   /** Returns the default without quotes, or null if the column has none. */
@@ -113,7 +145,7 @@ public final class TablePrinter {
     return words.toString();
   }
 
-  private static String formatPartitioning(Table table) {
+  private static String formatPartitioning(Table table, List<String> partitions) {
     Partitioning partitioning = table.definition().getPartitioning();
     List<ColumnDefinition> columns = Tables.getPartitionColumns(table.definition());
     String expression =
@@ -127,14 +159,8 @@ public final class TablePrinter {
         + "PARTITION BY "
         + partitioning.getKind()
         + expression
-        + table.partitions().getEntries().stream()
-            .map(
-                entry ->
-                    "PARTITION "
-                        + quoteIdentifier(entry.name())
-                        + " VALUES "
-                        + formatPartitionValues(entry.definition(), columns)
-                        + formatPartitionProperties(entry.definition(), table.definition()))
+        + partitions.stream()
+            .map(partition -> "PARTITION " + partition)
             .collect(joining(",\n", "\n(", ")"));
   }
 

@@ -5,7 +5,9 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import io.yardmaster.planner.plan.LogicalPlan;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -46,12 +48,16 @@ public final class TrafficCounters {
     failedLoads.increment();
   }
 
-  /** Counts a query for each scan in {@code plan}. */
+  /** Counts one query for each table that {@code plan} scans. */
   public void countQuery(LogicalPlan plan) {
-    if (plan instanceof LogicalPlan.Scan scan) {
+    countScans(plan, new HashSet<>());
+  }
+
+  private void countScans(LogicalPlan plan, Set<Long> countedTableIds) {
+    if (plan instanceof LogicalPlan.Scan scan && countedTableIds.add(scan.tableId())) {
       tables.get(scan.tableId()).queries().increment();
     }
-    plan.getInputs().forEach(this::countQuery);
+    plan.getInputs().forEach(input -> countScans(input, countedTableIds));
   }
 
   public void countFailedQuery() {

@@ -5,6 +5,7 @@ import static io.yardmaster.sql.Syntax.decodeName;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CaseFormat;
+import io.yardmaster.admission.ResourceGroup;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -14,6 +15,7 @@ import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
+import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.grammar.SqlParser.CatalogListingContext;
 import io.yardmaster.sql.grammar.SqlParser.DatabaseClauseContext;
@@ -26,9 +28,11 @@ import io.yardmaster.sql.grammar.SqlParser.ShowIndexesContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTableStatusContext;
 import io.yardmaster.sql.grammar.SqlParser.ShowTablesContext;
 import io.yardmaster.statement.definition.TablePrinter;
+import io.yardmaster.statement.definition.ViewPrinter;
 import io.yardmaster.statement.listing.VisibleCatalog.Relation;
 import io.yardmaster.statement.listing.VisibleCatalog.RelationColumn;
 import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.MysqlDatabase;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.SqlQuoting;
@@ -64,7 +68,8 @@ public final class CatalogListings {
       case ShowCreateTableContext show ->
           showCreateTable(catalog.getRelation(context.resolveTableName(show.qualifiedName())));
       case ShowCreateDatabaseContext show ->
-          showCreateDatabase(TableName.decodeDatabaseName(show.qualifiedName()));
+          showCreateDatabase(
+              TableName.decodeDatabaseName(show.qualifiedName()), show.ifNotExists() != null);
       case SqlParser.ShowSchemaChangesContext show ->
           listSchemaChanges(resolveDatabase(show.databaseClause(), context));
       case SqlParser.ShowDynamicTablesContext show ->
@@ -201,20 +206,36 @@ public final class CatalogListings {
         .build(() -> catalog.listPrimaryKey(relation));
   }
 
-  private static VirtualTable showCreateTable(Relation relation) {
+  private VirtualTable showCreateTable(Relation relation) {
     return switch (relation.content()) {
       case CatalogRelation.StoredTable(Table table) ->
           showDefinition("Table", table.name(), TablePrinter.formatTable(table));
       case CatalogRelation.View(ViewDefinition view) ->
-          showDefinition("View", view.getName(), TablePrinter.formatView(view));
+          showDefinition("View", view.getName(), formatView(view, relation.name().database()));
       case VirtualTable _ -> throw createUnsupportedError("SHOW CREATE TABLE " + relation.name());
     };
   }
 
-  private VirtualTable showCreateDatabase(String database) {
+  private String formatView(ViewDefinition view, String database) {
+    SqlText query = SqlText.tokenizeStored(view.getQueryText());
+    return context
+        .getTreeMemory()
+        .runReserved(
+            ResourceGroup.PARSE_TREES, query, () -> ViewPrinter.formatView(view, database, query));
+  }
+
+  private VirtualTable showCreateDatabase(String database, boolean ifNotExists) {
+    if (MysqlDatabase.isVirtual(context, database)) {
+      // A restore has nothing to create.
+      return showDefinition("Database", database, "USE " + SqlQuoting.quoteIdentifier(database));
+    }
     context.checkDatabaseAccess(database);
     return showDefinition(
-        "Database", database, "CREATE DATABASE " + SqlQuoting.quoteIdentifier(database));
+        "Database",
+        database,
+        "CREATE DATABASE "
+            + (ifNotExists ? "IF NOT EXISTS " : "")
+            + SqlQuoting.quoteIdentifier(database));
   }
 
   private static VirtualTable showDefinition(String kind, String name, String definition) {

@@ -25,8 +25,10 @@ import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.Privilege;
+import io.yardmaster.statement.session.MysqlDatabase;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.SystemVariables;
+import io.yardmaster.statement.session.TableLocks;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import java.time.ZoneId;
@@ -93,6 +95,9 @@ public final class VisibleCatalog {
     }
 
     String getExtra() {
+      if (definition.getHidden()) {
+        return "INVISIBLE"; // As in MySQL. Dump programs then name all columns.
+      }
       Aggregation aggregation = definition.getColumn().getAggregation();
       return aggregation == Aggregation.NO_AGGREGATION ? "" : aggregation.name();
     }
@@ -112,6 +117,7 @@ public final class VisibleCatalog {
   public CatalogRelation getReadableRelation(TableName name, boolean insideView) {
     if (!insideView && !TableName.isInformationSchema(name.database())) {
       context.checkPrivilege(Privilege.SELECT_PRIV, name);
+      TableLocks.checkRead(context, name);
     }
     return lookUpRelation(name);
   }
@@ -134,9 +140,12 @@ public final class VisibleCatalog {
   Stream<String> listDatabases() {
     MetadataImage image = context.getImage();
     return Stream.concat(
-            Stream.of(TableName.INFORMATION_SCHEMA),
+            MysqlDatabase.isListed(context)
+                ? Stream.of(TableName.INFORMATION_SCHEMA, MysqlDatabase.NAME)
+                : Stream.of(TableName.INFORMATION_SCHEMA),
             image.catalog().databaseIds().keySet().stream()
                 .filter(name -> context.getIdentity().canSee(image, name, Identity.ALL)))
+        .distinct()
         .sorted();
   }
 
@@ -158,6 +167,9 @@ public final class VisibleCatalog {
   }
 
   private Stream<TableName> listRelationNames(String databaseName) {
+    if (MysqlDatabase.isVirtual(context, databaseName)) {
+      return Stream.empty();
+    }
     context.checkDatabaseAccess(databaseName);
     Stream<String> names;
     if (TableName.isInformationSchema(databaseName)) {
@@ -178,7 +190,11 @@ public final class VisibleCatalog {
             : TableDefinition.getDefaultInstance();
     List<ColumnDefinition> columns =
         switch (relation.content()) {
-          case StoredTable _ -> Tables.getVisibleColumns(table);
+          case StoredTable _ ->
+              Stream.concat(
+                      Tables.getVisibleColumns(table).stream(),
+                      Tables.findSequenceColumn(table).filter(ColumnDefinition::getHidden).stream())
+                  .toList();
           case View view ->
               viewDescriber.apply(view.definition()).stream()
                   .map(ColumnTypes::describeResult)

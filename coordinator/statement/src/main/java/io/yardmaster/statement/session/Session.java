@@ -4,9 +4,12 @@ import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.statement.security.Identity;
 import io.yardmaster.statement.security.StatementRedactor;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,8 @@ public final class Session {
   private volatile boolean closed;
   private SessionVariables variables;
   private TransactionMode transactionMode = TransactionMode.NONE;
+  private boolean expectsMysqlDatabase;
+  private boolean assumesWriteLock;
 
   /** {@code disconnectAction} closes the client's connection, from any thread. */
   public Session(
@@ -67,6 +72,22 @@ public final class Session {
   /** Has the effect of SET NAMES. */
   public void setCharacterSet(CharacterSet characterSet) {
     variables = variables.withCharacterSet(characterSet.getSqlName());
+  }
+
+  /** Takes note of the attributes by which the client has described itself. */
+  public void setClientAttributes(Map<String, String> attributes) {
+    expectsMysqlDatabase = MysqlDatabase.isExpectedBy(attributes);
+  }
+
+  /** Throws if {@code rollback} cannot undo a write. The transaction ends in either case. */
+  public void endTransaction(boolean rollback) {
+    TransactionMode mode = transactionMode;
+    transactionMode = TransactionMode.NONE;
+    if (rollback && mode == TransactionMode.WRITTEN) {
+      throw new YardmasterException(
+          ErrorCode.NOT_SUPPORTED,
+          "ROLLBACK of writes is not supported: each one committed when it returned, even with autocommit=0");
+    }
   }
 
   /** Returns the text of the running statement, without passwords. */
@@ -134,6 +155,18 @@ public final class Session {
   /** Returns whether a COMMIT or ROLLBACK is due, which some drivers send only if told so. */
   public boolean isInTransaction() {
     return transactionMode != TransactionMode.NONE;
+  }
+
+  boolean expectsMysqlDatabase() {
+    return expectsMysqlDatabase;
+  }
+
+  boolean assumesWriteLock() {
+    return assumesWriteLock;
+  }
+
+  void setAssumesWriteLock(boolean isAssumed) {
+    assumesWriteLock = isAssumed;
   }
 
   TransactionMode getTransactionMode() {

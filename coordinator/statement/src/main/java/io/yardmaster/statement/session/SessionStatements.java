@@ -63,7 +63,9 @@ public final class SessionStatements {
     switch (statement) {
       case UseDatabaseContext use -> {
         String database = TableName.decodeDatabaseName(use.qualifiedName());
-        context.checkDatabaseAccess(database);
+        if (!MysqlDatabase.isVirtual(context, database)) {
+          context.checkDatabaseAccess(database);
+        }
         session.setDatabase(database);
       }
       case SetVariablesContext set -> assignVariables(set, context.getText(), context);
@@ -71,15 +73,15 @@ public final class SessionStatements {
           set.transactionMode()
               .forEach(mode -> setTransactionMode(set.variableScope(), mode, context));
       case BeginTransactionContext _ -> session.setTransactionMode(TransactionMode.EXPLICIT);
-      case EndTransactionContext end -> endTransaction(end.rollback != null, session);
-      case SqlParser.NoOperationContext
-              _ -> {} // Doris locks nothing either, and every read is current.
+      case EndTransactionContext end -> session.endTransaction(end.rollback != null);
+      case SqlParser.LockTablesContext lock -> TableLocks.replaceLocks(lock.tableLock(), session);
+      case SqlParser.NoOperationContext _ -> {} // Every read is current.
       case KillContext kill -> killSession(kill, context);
       default -> throw createUnsupportedError(statement.start.getText());
     }
     if (context.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)
         && !session.getVariables().isEnabled(SystemVariables.AUTOCOMMIT)) {
-      endTransaction(/* rollback= */ false, session); // An implicit COMMIT, as in MySQL.
+      session.endTransaction(/* rollback= */ false); // An implicit COMMIT, as in MySQL.
     }
     session.setVariables(context.getVariables());
   }
@@ -138,7 +140,10 @@ public final class SessionStatements {
             assignment.identifier() == null
                 ? assignment.start.getText()
                 : decodeIdentifier(assignment.identifier()));
-    refuseGlobalScope(isGlobal(assignment.variableScope()) || name.startsWith("@@global."));
+    refuseGlobalScope(
+        name.startsWith("@@global.")
+            || (isGlobal(assignment.variableScope())
+                && !name.equals(SystemVariables.INNODB_STATS_AUTO_RECALC.name())));
     SystemVariable variable =
         SystemVariables.getByName(name.replaceFirst("^@@(session\\.|local\\.)?", ""));
     String text;
@@ -179,17 +184,12 @@ public final class SessionStatements {
               .getVariables()
               .withSystemValue(SystemVariables.READ_ONLY, String.valueOf(mode.readOnly != null)));
     } else if (mode.readOnly != null) {
+      if (context.getSession().getTransactionMode() == TransactionMode.WRITTEN) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_TRANSACTION_STATE,
+            "Cannot set READ ONLY in a transaction that has written rows; send COMMIT first");
+      }
       context.getSession().setTransactionMode(TransactionMode.EXPLICIT); // Until the next COMMIT.
-    }
-  }
-
-  private static void endTransaction(boolean rollback, Session session) {
-    TransactionMode mode = session.getTransactionMode();
-    session.setTransactionMode(TransactionMode.NONE);
-    if (rollback && mode == TransactionMode.WRITTEN) {
-      throw new YardmasterException(
-          ErrorCode.NOT_SUPPORTED,
-          "ROLLBACK of writes is not supported: each one committed when it returned, even with autocommit=0");
     }
   }
 

@@ -55,6 +55,10 @@ public final class SystemVariables {
       ofInteger("max_execution_time", 0, 0, Integer.MAX_VALUE);
   static final SystemVariable TIME_ZONE =
       new SystemVariable("time_zone", "UTC", SystemVariables::parseTimeZone);
+
+  /** A dump of all databases sets it globally. */
+  static final SystemVariable INNODB_STATS_AUTO_RECALC = ofFlag("innodb_stats_auto_recalc", true);
+
   static final SystemVariable READ_ONLY = ofFlag("transaction_read_only", false);
   static final SystemVariable ISOLATION =
       new SystemVariable(
@@ -129,6 +133,7 @@ public final class SystemVariables {
           ofFlag("unique_checks", true),
           ofInteger("batch_size", 4_064, 1, Integer.MAX_VALUE),
           EXEC_MEM_LIMIT,
+          INNODB_STATS_AUTO_RECALC,
           ofInteger("interactive_timeout", 28_800, 1, MAX_SECONDS),
           ofInteger("net_read_timeout", 30, 1, MAX_SECONDS),
           ofInteger("parallel_fragment_exec_instance_num", 8, 1, Integer.MAX_VALUE),

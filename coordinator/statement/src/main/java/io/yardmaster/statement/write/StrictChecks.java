@@ -7,10 +7,14 @@ import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.binder.CallRewriter;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -22,38 +26,78 @@ final class StrictChecks {
   /** A check repeats a part of the expression, so together they can be much larger than it. */
   private static final int MAX_NODE_COUNT = 200_000;
 
+  private static final ImmutableSet<String> BRANCHING_FUNCTIONS =
+      ImmutableSet.of("case", "searched case", "if");
   private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
-      ImmutableSet.of("case", "searched case", "if", "nullif", "and", "or");
+      ImmutableSet.of("nullif", "and", "or");
   private static final ImmutableSet<String> COALESCING_FUNCTIONS =
       ImmutableSet.of("coalesce", "ifnull", "nvl");
 
   private final Function<SqlExpression, Expr> compiler;
-  private final Expr result;
+  private final DataType resultType;
 
-  /** Pairs of a condition and its error. */
-  private final List<Expr> branches = new ArrayList<>();
+  /** Each is NULL or raises an error. */
+  private List<Expr> checks = new ArrayList<>();
 
   private long nodeCount;
 
-  private StrictChecks(Expr result, Function<SqlExpression, Expr> compiler) {
-    this.result = result;
+  private StrictChecks(DataType resultType, Function<SqlExpression, Expr> compiler) {
+    this.resultType = resultType;
     this.compiler = compiler;
   }
 
   static Expr compileWithChecks(SqlExpression expression, Function<SqlExpression, Expr> compiler) {
     Expr result = compiler.apply(expression);
-    StrictChecks checks = new StrictChecks(result, compiler);
-    checks.checkCasts(result, List.of());
-    checks.checkDateFunctions(expression);
-    if (checks.branches.isEmpty()) {
-      return result;
+    StrictChecks builder = new StrictChecks(result.type(), compiler);
+    builder.checkCasts(result, List.of());
+    builder.checkDateFunctions(expression);
+    return builder.combineChecks(result, builder.checks);
+  }
+
+  private Expr combineChecks(Expr first, List<Expr> others) {
+    return others.isEmpty()
+        ? first
+        : new Expr.Call("coalesce", resultType, Expressions.concatLists(List.of(first), others));
+  }
+
+  /** Checks each result of an IF or CASE with {@code arguments}, for the rows that choose it. */
+  private <T> void checkBranches(
+      List<T> arguments, Function<T, Expr> conditionCompiler, Consumer<T> checker) {
+    List<Expr> outerChecks = checks;
+    Expr none = new Expr.Constant(resultType, null);
+    Map<Integer, Expr> checksByIndex = new HashMap<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      if (index % 2 == 1 || index == arguments.size() - 1) {
+        checks = new ArrayList<>();
+        checker.accept(arguments.get(index));
+        checksByIndex.put(index, combineChecks(none, checks));
+      }
     }
-    checks.branches.add(new Expr.Constant(result.type(), null));
-    return createCall("coalesce", result, new Expr.Call("case", result.type(), checks.branches));
+    checks = outerChecks;
+    if (checksByIndex.values().stream().allMatch(none::equals)) {
+      return;
+    }
+    List<Expr> branches = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      Expr check = checksByIndex.get(index);
+      branches.add(
+          check == null ? countNodes(conditionCompiler.apply(arguments.get(index))) : check);
+    }
+    if (branches.size() % 2 == 0) {
+      branches.add(none);
+    }
+    checks.add(new Expr.Call("case", resultType, branches));
   }
 
   /** Only the bound expression has the implicit casts. */
   private void checkCasts(Expr part, List<Expr> enclosingCoalesces) {
+    if (part instanceof Expr.Call call && BRANCHING_FUNCTIONS.contains(call.function())) {
+      checkBranches(
+          call.arguments(),
+          condition -> condition,
+          branch -> checkCasts(branch, enclosingCoalesces));
+      return;
+    }
     if (!(part instanceof Expr.Call call) || CONDITIONAL_FUNCTIONS.contains(call.function())) {
       return;
     }
@@ -71,6 +115,14 @@ final class StrictChecks {
   private void checkDateFunctions(SqlExpression part) {
     if (part instanceof SqlExpression.Cast cast) {
       checkDateFunction(part, "CAST", List.of(cast.operand()));
+    } else if (part instanceof SqlExpression.Call call
+        && BRANCHING_FUNCTIONS.contains(call.name())) {
+      checkBranches(
+          call.arguments(),
+          condition ->
+              compiler.apply(
+                  new SqlExpression.Call("not", new SqlExpression.Call("not", condition))),
+          this::checkDateFunctions);
     } else if (part instanceof SqlExpression.Call written
         && !CONDITIONAL_FUNCTIONS.contains(written.name())
         && !COALESCING_FUNCTIONS.contains(written.name())) {
@@ -96,10 +148,19 @@ final class StrictChecks {
           createCall("not_equal", input.castTo(Types.STRING), Expressions.createConstant("")));
     }
     outputs.forEach(output -> conditions.add(createCall("is_null", output)));
-    Expr failure = Expressions.createConjunction(conditions);
-    failure.forEachNode(_ -> nodeCount++);
+    checks.add(
+        new Expr.Call(
+            "case",
+            resultType,
+            List.of(
+                countNodes(Expressions.createConjunction(conditions)),
+                Expressions.createError(message, resultType),
+                new Expr.Constant(resultType, null))));
+  }
+
+  private Expr countNodes(Expr condition) {
+    condition.forEachNode(_ -> nodeCount++);
     SqlLimits.checkLimit("the size of the checks of strict_mode", nodeCount, MAX_NODE_COUNT);
-    branches.add(failure);
-    branches.add(Expressions.createError(message, result.type()));
+    return condition;
   }
 }

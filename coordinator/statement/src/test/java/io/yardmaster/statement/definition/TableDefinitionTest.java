@@ -17,6 +17,7 @@ import io.yardmaster.sql.grammar.SqlParser.WriteStatementContext;
 import io.yardmaster.statement.support.TableName;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +125,30 @@ class TableDefinitionTest {
         .isInstanceOfSatisfying(
             YardmasterException.class,
             error -> assertThat(error.getCode()).isNotEqualTo(ErrorCode.SYNTAX_ERROR));
+  }
+
+  @Test
+  void printsPartitionsBeyondTheLimitOfOneStatementAsAdditions() {
+    String creation = "CREATE TABLE t (a INT) PARTITION BY RANGE (a) (%s)";
+    Command.CreateTable first = decodeTable(creation.formatted("FROM (0) TO (4096) INTERVAL 1"));
+    List<PartitionDefinition> additions =
+        decodeTable(creation.formatted("PARTITION p VALUES [(5000), (5001)) ('buckets' = '8')"))
+            .getPartitionsList();
+
+    List<SqlText> statements =
+        SqlText.tokenize(printTable(first.toBuilder().addAllPartitions(additions).build()))
+            .splitStatements();
+
+    assertThat(statements).hasSize(2);
+    assertThat(decodeTable(statements.getFirst().sql())).isEqualTo(first);
+    assertThat(
+            new PartitionDecoder(first.getDefinition())
+                .decodeAddition(
+                    (SqlParser.AddPartitionsContext)
+                        parseStatement(statements.getLast().sql())
+                            .alterTableStatement()
+                            .tableChange(0)))
+        .isEqualTo(additions);
   }
 
   private TableDefinition alterTable(String definition, String changes) {

@@ -1,15 +1,22 @@
 package io.yardmaster.acceptance.sql;
 
 import static io.yardmaster.acceptance.sql.ClientProcess.runProgram;
+import static io.yardmaster.acceptance.sql.TestDatabase.executeSql;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.testing.ProgramResult;
+import io.yardmaster.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,9 +60,6 @@ class ClientProgramTest {
   @EnumSource
   void dumpWithViewsRestoresCompletely(CommandLineClient client) throws Exception {
     String program = client.findProgram(directory);
-    String dumpProgram = client == CommandLineClient.MARIADB ? "mariadb-dump" : program + "dump";
-    Path dump = directory.resolve("dump.sql");
-    TestDatabase copy = TestDatabase.create();
     runClient(
         program,
         database,
@@ -66,15 +70,94 @@ class ClientProgramTest {
         CREATE VIEW first (text) AS SELECT note FROM second;
         """);
 
-    runClient(dumpProgram, database, "", "--result-file=" + dump);
+    assertThat(queryRestoredDump(client, "SELECT * FROM first")).isEqualTo("text\n/*! a */\n");
+  }
 
+  @ParameterizedTest
+  @EnumSource
+  void dumpRestoresSequenceValuesAndMeaningOfViews(CommandLineClient client) throws Exception {
+    String program = client.findProgram(directory);
+    TestDatabase other = TestDatabase.create();
+    runClient(
+        program,
+        database,
+        """
+        CREATE TABLE t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH (k) BUCKETS 1
+          PROPERTIES ('function_column.sequence_type' = 'int');
+        INSERT INTO t (k, v, __DORIS_SEQUENCE_COL__) VALUES (1, 2, 9);
+        """);
+    try (Connection connection = other.openConnection(0)) {
+      executeSql(connection, "CREATE TABLE t AS SELECT 7 AS k");
+      executeSql(
+          connection,
+          "CREATE VIEW %s.report AS SELECT k /* kg */, 1 AS n FROM t".formatted(database.name()));
+    }
+
+    assertThat(
+            queryRestoredDump(
+                client, "SELECT k, v, __DORIS_SEQUENCE_COL__ s FROM t; SELECT k FROM report"))
+        .isEqualTo("k\tv\ts\n1\t2\t9\nk\n7\n");
+  }
+
+  /** A dump fills each INSERT with 1 MB, which here is as many tokens. */
+  @Test
+  void dumpOfOneDigitValuesRestores() throws Exception {
+    String columns =
+        IntStream.range(0, 60).mapToObj(index -> "1 AS c" + index).collect(joining(","));
+    try (Connection connection = database.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE t AS SELECT %s FROM numbers('number' = '9000')".formatted(columns));
+    }
+
+    assertThat(queryRestoredDump(CommandLineClient.MARIADB, "SELECT count(*) n FROM t"))
+        .isEqualTo("n\n9000\n");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void dumpOfAllDatabasesRestoresIntoExistingOnes(CommandLineClient client) throws Exception {
+    String program = client.findProgram(directory);
+    try (TestCluster cluster =
+        TestCluster.builder().setCoordinatorCount(1).setNodeCount(3).start()) {
+      CoordinatorClient root = cluster.getClient(0);
+      HostAndPort target = HostAndPort.fromString(root.mysqlAddress());
+      root.executeSql("CREATE DATABASE freight");
+      root.executeSql("CREATE TABLE freight.t AS SELECT 4711 AS k");
+      Path dump = directory.resolve("dump.sql");
+
+      runClient(findDumpProgram(client), target, "", "--all-databases", "--result-file=" + dump);
+      root.executeSql("DROP TABLE freight.t");
+      runClient(program, target, Files.readString(dump));
+
+      assertThat(root.executeSql("SELECT k FROM freight.t")).containsExactly(Map.of("k", "4711"));
+    }
+  }
+
+  private String findDumpProgram(CommandLineClient client) throws Exception {
+    return client == CommandLineClient.MARIADB
+        ? "mariadb-dump"
+        : client.findProgram(directory) + "dump";
+  }
+
+  /** Dumps the database, restores it into a new one, and runs {@code query} there. */
+  private String queryRestoredDump(CommandLineClient client, String query) throws Exception {
+    String program = client.findProgram(directory);
+    Path dump = directory.resolve("dump.sql");
+    TestDatabase copy = TestDatabase.create();
+    runClient(findDumpProgram(client), address, "", "--result-file=" + dump, database.name());
     runClient(program, copy, Files.readString(dump));
-
-    assertThat(runClient(program, copy, "SELECT * FROM first")).isEqualTo("text\n/*! a */\n");
+    return runClient(program, copy, query);
   }
 
   @CanIgnoreReturnValue
-  private String runClient(String program, TestDatabase target, String input, String... options) {
+  private String runClient(String program, TestDatabase target, String input) {
+    return runClient(program, address, input, target.name());
+  }
+
+  @CanIgnoreReturnValue
+  private static String runClient(
+      String program, HostAndPort address, String input, String... options) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -84,7 +167,6 @@ class ClientProgramTest {
                 "--port=" + address.getPort(),
                 "--user=root"));
     command.addAll(List.of(options));
-    command.add(target.name());
     return ProgramResult.runProgram(input, command).requireSuccess();
   }
 

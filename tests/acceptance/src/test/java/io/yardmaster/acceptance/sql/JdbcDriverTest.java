@@ -18,6 +18,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -185,6 +186,25 @@ class JdbcDriverTest {
       }
 
       assertThat(executeSql(connection, "SELECT k FROM kept")).containsExactly("1");
+    }
+  }
+
+  /** With useCursorFetch, the rows exceed one block of the cursor. */
+  @Test
+  void readsLargeResultBetweenOtherStatements() throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT number, repeat('x', 100) FROM numbers('number' = '2000') WHERE number >= ? ORDER BY 1")) {
+      query.setFetchSize(70);
+      query.setInt(1, 0);
+      ResultSet result = query.executeQuery();
+      assertThat(result.next()).isTrue();
+      assertThat(executeSql(connection, "SELECT 7")).containsExactly("7");
+
+      assertThat(readRows(result, "number"))
+          .isEqualTo(IntStream.range(1, 2000).mapToObj(String::valueOf).toList());
+      query.setInt(1, 2000);
+      assertThat(readRows(query.executeQuery())).isEmpty();
     }
   }
 }

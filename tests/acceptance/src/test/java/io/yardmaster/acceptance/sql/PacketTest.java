@@ -107,6 +107,21 @@ class PacketTest {
     assertThat(errorCount).isPositive();
   }
 
+  /** Connector/J 5.1.49 and 8.0.26 take the packet after the columns for the cursor's status. */
+  @Test
+  void sendsNoRowDirectlyAfterColumnsOfCursor() throws IOException {
+    byte[] login = createLogin(LATIN1_COLLATION);
+    login[3] |= 1; // CLIENT_DEPRECATE_EOF
+    byte[] executeWithCursor = HEX.parseHex("17010000000101000000");
+
+    List<byte[]> responses =
+        exchangePackets(List.of(login, "\026SELECT 7".getBytes(UTF_8), executeWithCursor));
+
+    // The status has SERVER_STATUS_CURSOR_EXISTS.
+    assertThat(HEX.formatHex(responses.getLast())).isEqualTo("fe000042000000");
+    assertThat(responses.get(responses.size() - 2)).asString(UTF_8).startsWith("\003def");
+  }
+
   @Test
   void refusesACommandBeforeLogin() throws IOException {
     assertThat(exchangePackets(List.of("\003SHOW DATABASES".getBytes(UTF_8))))

@@ -2,7 +2,6 @@ package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
-import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.Polling;
@@ -12,13 +11,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
 
-/** Open bugs of the console. */
+/** The console shows no old state as current. */
 @Tag("long")
-class ConsoleKnownIssuesTest {
+class ConsoleRefreshTest {
   /** The console refreshes several times within it. */
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(10);
 
@@ -40,9 +38,6 @@ class ConsoleKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CONSOLE-1: selected text freezes its table without a notice",
-      withExceptions = KnownIssueError.class)
   void refreshesTableWithSelectedText() {
     browser.executeScript("getSelection().selectAllChildren(document.querySelector('#tables td'))");
     database.executeSql("CREATE TABLE parcels LIKE scans");
@@ -51,9 +46,6 @@ class ConsoleKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CONSOLE-2: the rate of visible loads omits two-phase loads",
-      withExceptions = KnownIssueError.class)
   void countsCommittedTwoPhaseLoads() {
     boolean isCounted =
         Polling.waitUntil(
@@ -63,14 +55,10 @@ class ConsoleKnownIssuesTest {
               return readText("#loads .rate").matches(".*[1-9].*");
             });
 
-    assertCorrectBehavior(
-        () -> assertThat(isCounted).as("rate=%s", readText("#loads .rate")).isTrue());
+    assertThat(isCounted).as("rate=%s", readText("#loads .rate")).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CONSOLE-3: a label that was looked up keeps its outdated state",
-      withExceptions = KnownIssueError.class)
   void refreshesStateOfLabel() {
     long transactionId = database.loadRows("scans", "1", "two_phase_commit:true", "label:batch");
     browser.findElement(By.name("database")).sendKeys(database.name());
@@ -82,14 +70,40 @@ class ConsoleKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RD4: the console keeps the administrator's password in sessionStorage",
-      withExceptions = KnownIssueError.class)
   void storesNoPasswordInBrowser() {
     String storage = (String) browser.executeScript("return JSON.stringify(sessionStorage)");
 
-    assertCorrectBehavior(
-        () -> assertThat(storage).doesNotContain(database.client().formatAuthorizationHeader()));
+    assertThat(storage).doesNotContain(database.client().formatAuthorizationHeader());
+  }
+
+  @Test
+  void clearsThePageOnSignOut() {
+    browser.findElement(By.id("sign-out")).click();
+
+    assertThat(readText("main")).doesNotContain("scans");
+  }
+
+  @Test
+  void namesTheReasonOfRefusedRefresh() {
+    browser.executeScript(
+        "window.fetch = async () => Response.json({code: 503, data: 'too many failed logins'})");
+
+    assertTextAppears("#error", "too many failed logins");
+  }
+
+  @Test
+  void countsQueriesBeyondTheLastBucket() {
+    browser.executeScript(
+        """
+        const fetchReply = window.fetch;
+        let slowCount = 0;
+        window.fetch = async (...request) => {
+          const envelope = await (await fetchReply(...request)).json();
+          envelope.data.coordinators[0].activity.queries.count += ++slowCount;
+          return Response.json(envelope);
+        };""");
+
+    assertTextAppears("#queries .p99", "over 65.5 s");
   }
 
   private void waitForText(String selector, String text) {
@@ -98,10 +112,11 @@ class ConsoleKnownIssuesTest {
 
   private void assertTextAppears(String selector, String text) {
     Polling.waitUntil(REFRESH_TIMEOUT, () -> readText(selector).contains(text));
-    assertCorrectBehavior(() -> assertThat(readText(selector)).contains(text));
+    assertThat(readText(selector)).contains(text);
   }
 
   private String readText(String selector) {
-    return browser.findElement(By.cssSelector(selector)).getText();
+    return (String)
+        browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
   }
 }

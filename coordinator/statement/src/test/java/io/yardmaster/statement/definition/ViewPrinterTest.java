@@ -1,0 +1,43 @@
+package io.yardmaster.statement.definition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.sql.SqlText;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewPrinterTest {
+  /** A $ stands where a qualifier is expected. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT '😀', t.k FROM $t JOIN d.u USING (k), ($`a b`) WHERE k IN (SELECT k FROM $w)",
+        "WITH t AS (SELECT * FROM $t), u AS (SELECT * FROM T, $u) SELECT * FROM t, u",
+        "SELECT * FROM (WITH t AS (SELECT 1) SELECT * FROM t) a, $t, numbers('number' = '1')"
+      })
+  void qualifiesTablesOnlyOutsideTheDefaultDatabase(String pattern) {
+    String query = pattern.replace("$", "");
+
+    assertThat(printQuery(query, "live")).isEqualTo(query);
+    assertThat(printQuery(query, "reports")).isEqualTo(pattern.replace("$", "`live`."));
+  }
+
+  @Test
+  void omitsCommentsAndKeepsLineBreaks() {
+    assertThat(printQuery("SELECT 1/* kg */a, -- it's */\n'/* b */'\n  FROM t", "live"))
+        .isEqualTo("SELECT 1 a, '/* b */'\n  FROM t");
+  }
+
+  private static String printQuery(String query, String database) {
+    ViewDefinition view =
+        ViewDefinition.newBuilder()
+            .setName("v")
+            .setQueryText(query)
+            .setDefaultDatabase("live")
+            .build();
+    return ViewPrinter.formatView(view, database, SqlText.tokenizeStored(query))
+        .substring("CREATE VIEW `v` AS ".length());
+  }
+}
