@@ -18,5 +18,7 @@ key. A Flink job restarts from its checkpoint if it adds a column during a load 
 **Test:** `OpenLoadSchemaChangeTest`, and `FlinkConnectorTest.storesValuesOfColumnsThatCdcSinkAddsAndRenames` with the real
 connector.
 
-**Remaining:** Former names are not stored. Rows that Flink replays after a RENAME have the old key, which a new load ignores. Any
-failure before the next checkpoint causes such a replay, including the `CONFLICT` above.
+**Replays:** Flink replays rows with the old key after a RENAME. From level 3, replay stores former names, and new loads read them
+(`OpenLoadSchemaChangeTest.laterLoadReadsFormerNameUnlessRowHasCurrentOne`). That restart was not run with the real connector.
+
+**Remaining:** Renames below level 3, and former names after a recovery, since the manifest lacks them.

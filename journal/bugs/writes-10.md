@@ -6,9 +6,10 @@ deleted.
 **Cause.** Only writes with a sum bound were held off.
 
 **Fix.** At level 3, replay refuses a deletion in a partition where a pre-commit's own sums could exceed their type.
+At levels 1 and 2, the master does (`UnjournaledConflictsTest`).
 
 **Cost.** Such a DELETE fails with error 1213 until the second phase.
 
 **Test.** `SumBoundReplayTest.refusesDeletionOfSumsThatOffsetPrecommittedRows`.
 
-**What remains.** Levels 1 and 2.
+**What remains.** A pre-commit from level 1 after a failover, whose sums the new master does not know.

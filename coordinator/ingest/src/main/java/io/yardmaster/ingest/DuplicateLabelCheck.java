@@ -8,6 +8,8 @@ import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.LoadLocator;
+import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,12 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
 
   private LoadResult checkDuplicate(LoadResult result, Catalog catalog) {
     MetadataView metadata = context.cluster().metadata();
-    TransactionStatus earlier = metadata.getTransaction(result.txnId());
+    TransactionStatus earlier =
+        LoadLocator.restrictToLabel(
+            metadata.getTransaction(result.txnId()),
+            metadata
+                .findLabel(request.table().databaseId(), request.label())
+                .orElse(LabelStatus.getDefaultInstance()));
     return switch (metadata.getLoadPresence(earlier, request.table())) {
       case PRESENT -> result;
       case POSSIBLY_REMOVED ->
@@ -38,12 +45,18 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
               result,
               "A later TRUNCATE or DROP PARTITION may have removed its rows, and this request loaded nothing");
       case PARTLY_REMOVED ->
-          addNotice(result, describeRemoval("Some of its rows", result, catalog));
-      case REMOVED -> addNotice(result, describeRemoval("Its rows", result, catalog));
+          addNotice(
+              result,
+              "Some partitions that its transaction wrote were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. Its rows in the other partitions are still stored, so load only missing rows under another label");
+      case REMOVED ->
+          addNotice(
+              result,
+              "Its rows were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. "
+                  + describeRemedy(result, catalog));
       case OTHER_TABLE ->
           throw new YardmasterException(
               ErrorCode.LABEL_EXISTS,
-              "Nothing was loaded into table '%s': label=%s was used for %s, by txnId=%d with state=%s. %s"
+              "Nothing was loaded into table '%s': label=%s was used for %s, by txnId=%d with state=%s. If this table took the name and the rows of that one, it has them already. %s"
                   .formatted(
                       request.table().name(),
                       request.label(),
@@ -66,11 +79,6 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
   private static LoadResult addNotice(LoadResult result, String notice) {
     return new LoadResult(
         result.txnId(), result.state(), result.duplicate(), notice, result.times());
-  }
-
-  private String describeRemoval(String subject, LoadResult earlier, Catalog catalog) {
-    return "%s were removed by TRUNCATE or DROP PARTITION, and this request loaded nothing. %s"
-        .formatted(subject, describeRemedy(earlier, catalog));
   }
 
   private String describeRemedy(LoadResult earlier, Catalog catalog) {

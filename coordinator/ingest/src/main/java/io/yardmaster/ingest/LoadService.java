@@ -2,6 +2,7 @@ package io.yardmaster.ingest;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.MemoryShare;
@@ -18,6 +19,7 @@ import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.transaction.BacklogExchange;
 import io.yardmaster.ingest.transaction.Chunk;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.DirectCommitter;
 import io.yardmaster.ingest.transaction.JournalPrecommitter;
 import io.yardmaster.ingest.transaction.LabelKey;
@@ -26,10 +28,13 @@ import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.protocol.PartitionVersion;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -136,8 +141,24 @@ public final class LoadService {
         schema,
         deletion,
         createLabel(request),
-        request.commitOptions(),
+        createDeleteOptions(request, deletion),
         context.createDeadline(request.timeout()));
+  }
+
+  /**
+   * A concurrent load into a target without a read version must not also write to a partition that
+   * the request's snapshot lacks, because it would lose only part of its rows.
+   */
+  private static CommitOptions createDeleteOptions(LoadRequest request, Chunk.Deletion deletion) {
+    CommitOptions options = request.commitOptions();
+    Set<Long> readIds =
+        Set.copyOf(Lists.transform(options.readVersions(), PartitionVersion::getPartitionId));
+    return readIds.containsAll(deletion.partitionIds())
+        ? options
+        : options.withKnownPartitionIds(
+            request.table().partitions().getEntries().stream()
+                .map(PartitionIndex.Entry::id)
+                .toList());
   }
 
   /** Returns whether this coordinator is receiving or committing a load with the label. */

@@ -34,6 +34,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.rpc.EncodedReport;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -152,7 +153,10 @@ final class ActiveMaster {
     switch (request.getKindCase()) {
       case HOLD_COMMITS_TABLE_ID ->
           transactions.holdCommits(
-              request.getHoldCommitsTableId(), request.getHolderAttemptId(), onSuccess);
+              request.getHoldCommitsTableId(),
+              request.getHolderAttemptId(),
+              Set.copyOf(request.getAwaitedPartitionIdsList()),
+              onSuccess);
       case LOAD_FENCE -> transactions.fenceLoads(request.getLoadFence(), onSuccess);
       case FEATURE_LEVEL -> raiseFeatureLevel(request.getFeatureLevel(), onSuccess);
       case DISCARD_LOST_ROWS_TXN_ID ->

@@ -3,6 +3,8 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.cluster.proto.AdminReply;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.OutcomeReply;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.warmup.StubEnvironment;
@@ -16,9 +18,16 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.CommitPrecommitted;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionDefinition;
+import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.DataType;
+import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.TypeKind;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +60,50 @@ abstract class ActiveMasterTestBase {
                 Command.newBuilder()
                     .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")))
             .getObjectId();
+  }
+
+  /** Discards the master's soft state, as a failover does. */
+  void restartMaster() {
+    master = new ActiveMaster(term);
+    loop.runFor(Duration.ofSeconds(2));
+  }
+
+  CompletableFuture<AdminReply> sendAdminRequest(AdminRequest.Builder request) {
+    CompletableFuture<AdminReply> reply = new CompletableFuture<>();
+    master.executeAdminRequest(request.build(), reply);
+    return reply;
+  }
+
+  /** Replaces {@code live} with a table whose partition {@code p} has the list key 0. */
+  void recreateLiveTable(KeyModel keyModel, Column.Builder valueColumn) {
+    executeCommand(
+        Command.newBuilder().setDropTable(Command.DropTable.newBuilder().setTableId(liveId)));
+    Command.Builder command = defineTable("live");
+    command.getCreateTableBuilder().setPartitions(0, definePartition("p", 0));
+    TableDefinition.Builder table = command.getCreateTableBuilder().getDefinitionBuilder();
+    DataType type = DataType.newBuilder().setKind(TypeKind.BIGINT).build();
+    table.setKeyModel(keyModel).setKeyColumnCount(1);
+    table.addColumnsBuilder().setName("k").getColumnBuilder().setType(type);
+    table.addColumnsBuilder().setName("v").setColumn(valueColumn.setColumnId(1).setType(type));
+    table.getPartitioningBuilder().setKind(Partitioning.Kind.LIST).addColumnIds(0);
+    liveId = executeCommand(command).getObjectId();
+  }
+
+  @CanIgnoreReturnValue
+  long addPartition(String name, long key) {
+    return executeCommand(
+            Command.newBuilder()
+                .setAddPartitions(
+                    Command.AddPartitions.newBuilder()
+                        .setTableId(liveId)
+                        .addPartitions(definePartition(name, key))))
+        .getPartitionIds(0);
+  }
+
+  private static PartitionDefinition.Builder definePartition(String name, long key) {
+    PartitionDefinition.Builder partition = PartitionDefinition.newBuilder().setName(name);
+    partition.addListKeysBuilder().addValuesBuilder().setIntegerValue(key);
+    return partition;
   }
 
   void raiseFeatureLevel(int level) {

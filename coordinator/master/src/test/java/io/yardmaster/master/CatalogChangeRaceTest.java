@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.cluster.proto.OutcomeReply;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,5 +111,73 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   private static Command.Builder createRename(long tableId, String newName) {
     return Command.newBuilder()
         .setRenameTable(Command.RenameTable.newBuilder().setTableId(tableId).setNewName(newName));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recoveryDisplacesNoPartitionWithOtherKeys(int level) {
+    raiseFeatureLevel(level);
+    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
+    addPartition("q", 1);
+    executeCommand(
+        Command.newBuilder()
+            .setDropPartitions(
+                Command.DropPartitions.newBuilder().setTableId(liveId).addNames("p")));
+    Command.Recover.Builder recovery =
+        Command.Recover.newBuilder()
+            .setKind(RecycledObject.Kind.PARTITION)
+            .setParentId(liveId)
+            .setName("p");
+
+    assertThat(
+            executeCommand(Command.newBuilder().setRecover(recovery.clone().setNewName("q")))
+                .getErrorMessage())
+        .contains("already exists");
+    addPartition("p", 0);
+    assertThat(executeCommand(Command.newBuilder().setRecover(recovery)).getErrorCode()).isEmpty();
+  }
+
+  @Test
+  void dropsOnlyUnloadedTablesOfClosedIdBlock() {
+    raiseFeatureLevel(3);
+    executeCommand(createRename(liveId, "old"));
+    long loaderTxnId = term.getImage().idBlocks().get("c:1").getFirstTxnId();
+    for (String name : List.of("live", "unloaded")) {
+      Command.Builder creation = defineTable(name);
+      creation.getCreateTableBuilder().setLoaderTxnId(loaderTxnId);
+      executeCommand(creation);
+    }
+    executeCommit(createCommit());
+    loop.runFor(Duration.ofSeconds(6));
+    assertThat(term.getImage().catalog().findTable(DATABASE, "unloaded")).isPresent();
+
+    executeCommand(
+        Command.newBuilder()
+            .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")));
+    loop.runFor(Duration.ofSeconds(6));
+
+    assertThat(term.getImage().catalog().getDatabase(DATABASE).tableIds())
+        .containsOnlyKeys("live", "old", "staging");
+  }
+
+  @Test
+  void temporaryPartitionExpiresByTimeoutInsteadOfClock() {
+    raiseFeatureLevel(3);
+    Command.Builder addition = Command.newBuilder();
+    addition
+        .getAddPartitionsBuilder()
+        .setTableId(liveId)
+        .addPartitionsBuilder()
+        .setName("copy")
+        .getStagingBuilder()
+        .setArea("overwrite")
+        .setExpiryTimeMillis(-1)
+        .setTimeoutMillis(60_000);
+    long partitionId = executeCommand(addition).getPartitionIds(0);
+
+    loop.runFor(Duration.ofSeconds(59));
+    assertThat(term.getImage().partitions()).containsKey(partitionId);
+    loop.runFor(Duration.ofSeconds(15));
+    assertThat(term.getImage().partitions()).doesNotContainKey(partitionId);
   }
 }

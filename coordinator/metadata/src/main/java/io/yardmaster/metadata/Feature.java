@@ -107,6 +107,14 @@ public enum Feature {
 
   /** Deletions conflict with the pre-commits whose sums fit only together with the stored ones. */
   SUM_DELETION_CONFLICTS(3),
+  /** A label of a shared transaction lists the partitions of its own load. */
+  LABEL_PARTITIONS(3),
+  /** A renamed column keeps its former names, under which JSON loads still find it. */
+  FORMER_COLUMN_NAMES(3),
+  /** The temporary partitions of an overwrite expire after a duration, which needs no clock. */
+  STAGING_TIMEOUTS(3),
+  /** The table of a CREATE TABLE AS SELECT is marked until its first commit. */
+  TABLE_LOADERS(3),
 
   /** The size of the delete predicates that each tablet retains, and {@code ReleasePredicates}. */
   RETAINED_PREDICATES(3),

@@ -117,6 +117,15 @@ public record Partition(
     return visibleVersion == INITIAL_VERSION;
   }
 
+  /**
+   * Returns whether the later {@code image} shows all that has committed here, or has no such
+   * partition.
+   */
+  public boolean isPublishedIn(MetadataImage image) {
+    Partition later = image.partitions().get(id);
+    return later == null || later.visibleVersion >= committedVersion;
+  }
+
   /** Returns about how many rows the partition stores. */
   public long rowCount() {
     return statistics.storedRowCount();

@@ -38,6 +38,19 @@ public record Table(
         .findFirst();
   }
 
+  /** Returns the column that was renamed from {@code columnName}, ignoring case. */
+  public Optional<ColumnDefinition> findRenamedColumn(String columnName) {
+    return definition.getColumnsList().stream()
+        .filter(
+            column -> column.getFormerNamesList().stream().anyMatch(columnName::equalsIgnoreCase))
+        .findFirst();
+  }
+
+  /** Returns whether CREATE TABLE AS SELECT created the table, and no load has committed since. */
+  public boolean awaitsFirstLoad() {
+    return events.getLoaderTxnId() != 0;
+  }
+
   /** Returns the column with {@code columnId}, or throws {@code COLUMN_NOT_FOUND}. */
   public ColumnDefinition getColumn(int columnId) {
     return definition.getColumns(getColumnIndex(columnId));

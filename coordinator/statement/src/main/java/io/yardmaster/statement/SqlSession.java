@@ -2,6 +2,7 @@ package io.yardmaster.statement;
 
 import io.yardmaster.admission.Admission;
 import io.yardmaster.cluster.ClusterContext;
+import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.EngineException;
 import io.yardmaster.planner.EngineErrors;
@@ -86,11 +87,23 @@ public final class SqlSession implements AutoCloseable {
       return context.getControl().callAsCurrent(() -> action.apply(context));
     } catch (RuntimeException e) {
       YardmasterException error =
-          e instanceof EngineException failure
-              ? EngineErrors.translateFailure(failure)
-              : YardmasterException.from(e);
+          describeKeptWrites(
+              e instanceof EngineException failure
+                  ? EngineErrors.translateFailure(failure)
+                  : YardmasterException.from(e));
       recorder.recordStatement(context, 0, error);
       throw StatementRedactor.redactError(error, request.text().sql());
     }
+  }
+
+  /** Clients take a conflict for the rollback of their transaction, and would repeat its writes. */
+  private YardmasterException describeKeptWrites(YardmasterException error) {
+    return error.getCode() == ErrorCode.CONFLICT && state.hasCommittedWrites()
+        ? new YardmasterException(
+            ErrorCode.TRANSACTION_ABORTED,
+            "%s. The earlier statements of this transaction are committed, so repeat only this one"
+                .formatted(error.getMessage()),
+            error)
+        : error;
   }
 }

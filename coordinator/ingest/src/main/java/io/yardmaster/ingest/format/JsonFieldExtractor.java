@@ -14,6 +14,7 @@ import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -35,12 +36,14 @@ final class JsonFieldExtractor {
   private static final class TrieNode {
     final Map<Step, TrieNode> children = new HashMap<>();
     final List<Integer> fieldIndexes = new ArrayList<>(1);
+    boolean isFormerName;
   }
 
   private final RowConsumer consumer;
   private final boolean matchesByName;
   private final TrieNode root = new TrieNode();
   private final TextRow row;
+  private final BitSet fieldsByFormerName = new BitSet(0);
   private final List<String> unknownKeys = new ArrayList<>();
   private final Map<String, int[]> similarFieldsByKey = new HashMap<>();
   private InputFields fields;
@@ -64,6 +67,7 @@ final class JsonFieldExtractor {
   /** Consumes the whole value at the parser's current token, also if it is not a valid row. */
   TextRow extractRow(JsonParser parser) throws IOException, InvalidRowException {
     row.clear();
+    fieldsByFormerName.clear();
     unknownKeys.clear();
     rejectionReason = null;
     visitValue(parser, root);
@@ -100,6 +104,7 @@ final class JsonFieldExtractor {
     similarFieldsByKey.clear();
     TrieNode node = new TrieNode();
     node.fieldIndexes.add(field.index());
+    node.isFormerName = field.isFormerName();
     root.children.put(toStep(key), node);
     return node;
   }
@@ -127,7 +132,12 @@ final class JsonFieldExtractor {
       text = token == JsonToken.VALUE_NULL ? null : parser.getText();
     }
     for (int fieldIndex : node.fieldIndexes) {
-      if (row.isPresent(fieldIndex)) {
+      if (node.isFormerName && row.isPresent(fieldIndex)) {
+        continue;
+      }
+      boolean isRepeated = row.isPresent(fieldIndex) && !fieldsByFormerName.get(fieldIndex);
+      fieldsByFormerName.set(fieldIndex, node.isFormerName);
+      if (isRepeated) {
         rejectionReason =
             "several keys match column %s; choose one in the header jsonpaths"
                 .formatted(fields.names().get(fieldIndex));

@@ -6,8 +6,11 @@ import java.util.Optional;
 public interface RowConsumer {
   /**
    * The field at {@code index} of {@code fields}, which start with the reader's previous fields.
+   *
+   * @param isFormerName whether the key is a former name, which yields to any other key of the
+   *     field
    */
-  record ResolvedField(InputFields fields, int index) {}
+  record ResolvedField(InputFields fields, int index, boolean isFormerName) {}
 
   /** Returns the field of a JSON key that matches none so far, if it has become a column's name. */
   default Optional<ResolvedField> resolveKey(String key) {

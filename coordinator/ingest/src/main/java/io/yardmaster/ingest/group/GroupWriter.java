@@ -8,16 +8,18 @@ import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.transaction.BufferedLoad;
 import io.yardmaster.ingest.transaction.Chunk;
 import io.yardmaster.ingest.transaction.CommitDecision;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.LoadTransaction;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.LoadLabel;
-import io.yardmaster.protocol.PartitionVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes and commits one started group, after a lookup of its keys if it needs one. */
@@ -54,7 +56,8 @@ final class GroupWriter {
     if (!group.hasNewKeyTime()) {
       Chunk.Rows chunk = encodeRows(group.getSchema(), rows);
       if (group.isSecondPhase() || !lookup.mayOverflowSum(chunk.effects().sumBounds())) {
-        return commitChunk(group.getSchema(), chunk, /* omittedRowCount= */ 0, List.of());
+        return commitChunk(
+            group.getSchema(), chunk, /* omittedRowCount= */ 0, CommitOptions.UNCONDITIONAL);
       }
     }
     return holdOtherCommits().thenComposeAsync(_ -> mergeAndWriteRows(rows), context.workers());
@@ -70,6 +73,7 @@ final class GroupWriter {
             .executeAdminRequest(
                 AdminRequest.newBuilder()
                     .setHoldCommitsTableId(group.getSchema().tableId())
+                    .addAllAwaitedPartitionIds(group.getPartitionIds())
                     .build());
   }
 
@@ -83,7 +87,7 @@ final class GroupWriter {
         merged.schema(),
         encodeRows(merged.schema(), merged.rows()),
         merged.omittedRowCount(),
-        merged.readVersions());
+        merged.options());
   }
 
   private Chunk.Rows encodeRows(WriteSchema schema, PartitionedRows rows) {
@@ -92,17 +96,22 @@ final class GroupWriter {
   }
 
   private CompletableFuture<CommitDecision> commitChunk(
-      WriteSchema schema,
-      Chunk.Rows chunk,
-      long omittedRowCount,
-      List<PartitionVersion> readVersions) {
+      WriteSchema schema, Chunk.Rows chunk, long omittedRowCount, CommitOptions options) {
     List<BufferedLoad> writtenLoads =
         loads.stream().filter(load -> !failures.containsKey(load.label())).toList();
     RowAccounting.checkRowCounts(
         writtenLoads.stream().mapToLong(load -> load.rows().getRowCount()).sum(),
         chunk.sourceBatches().values().stream().mapToLong(Batch::getRowCount).sum(),
         omittedRowCount);
-    List<LoadLabel> labels = Lists.transform(writtenLoads, BufferedLoad::label);
-    return LoadTransaction.commitRows(context, schema, chunk, labels, readVersions, deadlineNanos);
+    List<LoadLabel> labels = writtenLoads.stream().map(this::describeLabel).toList();
+    return LoadTransaction.commitRows(context, schema, chunk, labels, options, deadlineNanos);
+  }
+
+  /** Without its own partitions, a load would count as removed with those of another load. */
+  private LoadLabel describeLabel(BufferedLoad load) {
+    return load.getPartitionIds().size() < group.getPartitionIds().size()
+            && context.getImage().supports(Feature.LABEL_PARTITIONS)
+        ? load.label().toBuilder().addAllPartitionIds(new TreeSet<>(load.getPartitionIds())).build()
+        : load.label();
   }
 }

@@ -145,13 +145,15 @@ public final class CheckedStream {
               .executeAdminRequest(
                   AdminRequest.newBuilder()
                       .setHoldCommitsTableId(schema.tableId())
+                      .addAllAwaitedPartitionIds(readVersions.keySet())
                       .setHolderAttemptId(label.getAttemptId())
                       .build()));
       advanceReadVersions(deadline);
     }
     // Replay refuses a version that stays outdated, which also ends the hold.
     transaction.setReadVersions(
-        List.copyOf(Maps.transformEntries(readVersions, KeyLookup::createVersion).values()));
+        List.copyOf(Maps.transformEntries(readVersions, KeyLookup::createVersion).values()),
+        readSet instanceof SumReadSet sums ? sums.getMaxStoredBound() : 0);
     return transaction.commit(new RowBuffer(schema).takeRows(), label, deadline);
   }
 

@@ -13,6 +13,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.BufferedLoad;
+import io.yardmaster.ingest.transaction.CommitOptions;
 import io.yardmaster.ingest.transaction.PartitionGuard;
 import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowBuffer;
@@ -43,8 +44,7 @@ public record KeyLookup(
     TransactionContext context, TableScanner scanner, Budget memory, SumBoundScanner sumScanner) {
 
   /**
-   * The rows to write for a group of loads, which are right only while {@code readVersions} are
-   * current.
+   * The rows to write for a group of loads, which are right only under {@code options}.
    *
    * @param failures by label, for the loads whose rows were left out
    * @param omittedRowCount the rows of the other loads that were left out because they have no
@@ -53,7 +53,7 @@ public record KeyLookup(
   public record MergedLoads(
       WriteSchema schema,
       PartitionedRows rows,
-      List<PartitionVersion> readVersions,
+      CommitOptions options,
       Map<LoadLabel, YardmasterException> failures,
       long omittedRowCount) {}
 
@@ -114,6 +114,7 @@ public record KeyLookup(
     RowBuffer output = new RowBuffer(firstRule.getOutputSchema());
     Map<LoadLabel, YardmasterException> failures = new HashMap<>();
     List<StoredRows> areas = new ArrayList<>();
+    double storedSumBound = 0;
     try {
       Map<Long, StoredRows> storedByPartitionId = new HashMap<>();
       // A temporary partition has the same keys as the one that it will replace.
@@ -127,6 +128,9 @@ public record KeyLookup(
             Maps.filterKeys(allRows.batches(), areaIds::contains),
             image,
             deadlineNanos);
+        if (firstRule instanceof SumRangeRule sums) {
+          storedSumBound = Math.max(storedSumBound, sums.computeMaxBound(stored));
+        }
       }
       for (BufferedLoad load : loads) {
         try {
@@ -146,11 +150,14 @@ public record KeyLookup(
     return new MergedLoads(
         firstRule.getOutputSchema(),
         output.takeRows(),
-        partitionIds.stream()
-            .map(
-                id ->
-                    createVersion(id, PartitionGuard.getLivePartition(image, id).visibleVersion()))
-            .toList(),
+        CommitOptions.UNCONDITIONAL.withReadVersions(
+            partitionIds.stream()
+                .map(
+                    id ->
+                        createVersion(
+                            id, PartitionGuard.getLivePartition(image, id).visibleVersion()))
+                .toList(),
+            storedSumBound),
         failures,
         areas.stream().mapToLong(StoredRows::getOmittedRowCount).sum());
   }
@@ -170,7 +177,7 @@ public record KeyLookup(
         partitionIds.stream().map(id -> PartitionGuard.getLivePartition(current, id)).toList();
     return Futures.await(
         metadata.awaitImage(
-            image -> targets.stream().allMatch(target -> isPublished(target, image)),
+            image -> targets.stream().allMatch(target -> target.isPublishedIn(image)),
             context.getRemainingTime(deadlineNanos)));
   }
 
@@ -247,10 +254,5 @@ public record KeyLookup(
                 new YardmasterException(
                     ErrorCode.TRANSACTION_ABORTED,
                     "The columns of table '%s' changed during the load".formatted(table.name())));
-  }
-
-  private static boolean isPublished(Partition target, MetadataImage image) {
-    Partition partition = image.partitions().get(target.id());
-    return partition == null || partition.visibleVersion() >= target.committedVersion();
   }
 }

@@ -9,6 +9,7 @@ import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.transaction.DeleteMarker;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -69,7 +70,9 @@ public final class NewKeyRule implements MergeRule {
     Set<Column> written = Set.copyOf(schema.columns());
     List<ColumnDefinition> omitted =
         table.definition().getColumnsList().stream()
-            .filter(column -> !written.contains(column.getColumn()) && lacksStoredDefault(column))
+            .filter(
+                column ->
+                    !written.contains(column.getColumn()) && Columns.lacksStoredDefault(column))
             .toList();
     if (omitted.isEmpty()) {
       return Optional.empty();
@@ -183,13 +186,6 @@ public final class NewKeyRule implements MergeRule {
       }
     }
     return times;
-  }
-
-  private static boolean lacksStoredDefault(ColumnDefinition definition) {
-    Column column = definition.getColumn();
-    return definition.getDefaultCurrentTimestamp()
-        || (!column.getNullable()
-            && Values.fromLiteral(column.getDefaultValue(), column.getType()) == null);
   }
 
   private static String describeOmission(ColumnDefinition column) {

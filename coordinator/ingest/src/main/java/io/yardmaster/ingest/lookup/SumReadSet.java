@@ -37,6 +37,10 @@ final class SumReadSet implements ReadSet {
     return loadBounds;
   }
 
+  double getMaxStoredBound() {
+    return maxStoredBound;
+  }
+
   /** Records that no stored sum of a chunk's keys exceeds {@code bound}. */
   void addStoredBound(double bound) {
     maxStoredBound = Math.max(maxStoredBound, bound);

@@ -100,8 +100,11 @@ public final class RowConverter {
     }
     for (int index = 0; index < vectors.length; index++) {
       if (index != markerIndex) {
-        boolean isKey = index < table.getKeyColumnCount();
-        vectors[index] = convertColumn(index, input, selection, isKey ? _ -> false : isDeleted);
+        // A deletion takes effect only by its key and its sequence value.
+        boolean isRequired =
+            index < table.getKeyColumnCount() || isSequence(writtenColumns.get(index));
+        vectors[index] =
+            convertColumn(index, input, selection, isRequired ? _ -> false : isDeleted);
       }
     }
     checkRowSizes(vectors, input.getRowCount(), selection);
@@ -178,6 +181,11 @@ public final class RowConverter {
 
   private boolean isInput(ColumnDefinition column) {
     return inputIndexesByColumnId.containsKey(column.getColumn().getColumnId());
+  }
+
+  private boolean isSequence(ColumnDefinition column) {
+    return table.hasSequenceColumnId()
+        && column.getColumn().getColumnId() == table.getSequenceColumnId();
   }
 
   private static boolean isDeleteMarker(TableDefinition table, ColumnDefinition column) {

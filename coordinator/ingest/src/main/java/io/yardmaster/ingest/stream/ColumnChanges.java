@@ -35,18 +35,24 @@ final class ColumnChanges {
     currentTable = table;
   }
 
-  /** Returns the column that an unmapped key names now. Without one, the key stays ignored. */
+  /**
+   * Returns the column that an unmapped key names now, or else named before a RENAME. Without one,
+   * the key stays ignored.
+   */
   Optional<ColumnDefinition> resolveKey(String key) {
-    if (hasUntrackedKeys() || ignoredKeys.contains(key.toLowerCase(Locale.ROOT))) {
+    if (ignoredKeys.contains(key.toLowerCase(Locale.ROOT))) {
       return Optional.empty();
     }
-    Optional<ColumnDefinition> column =
-        refreshTable().findColumn(key).filter(found -> !found.getHidden());
-    if (column.isEmpty()) {
+    if (!hasUntrackedKeys()) {
+      Optional<ColumnDefinition> column =
+          refreshTable().findColumn(key).filter(found -> !found.getHidden());
+      if (column.isPresent()) {
+        return column;
+      }
       ignoredKeys.add(key.toLowerCase(Locale.ROOT));
       ignoredKeyCharacters += key.length();
     }
-    return column;
+    return currentTable.findRenamedColumn(key);
   }
 
   /** Throws {@code CONFLICT} if a name in {@code mappedTable} has passed to another column. */

@@ -82,7 +82,11 @@ final class RowBatcher implements RowConsumer {
       fieldTypes = Collections.nCopies(fieldTypes.size() + 1, Types.STRING);
       startBatch();
     }
-    return Optional.of(new ResolvedField(mapping.getFields(), mapping.findFieldIndex(columnId)));
+    return Optional.of(
+        new ResolvedField(
+            mapping.getFields(),
+            mapping.findFieldIndex(columnId),
+            !column.getName().equalsIgnoreCase(key)));
   }
 
   @Override

@@ -147,13 +147,15 @@ public final class StreamLoader {
           return earlierResult.get();
         }
         boolean followsColumnChanges =
-            !isBodyComplete
+            (!isBodyComplete
+                    || table.definition().getColumnsList().stream()
+                        .anyMatch(column -> column.getFormerNamesCount() > 0))
                 && !mapping.getFields().explicit()
                 && options.format() instanceof InputFormat.Json json
                 && json.paths().isEmpty();
         ColumnChanges columnChanges =
             followsColumnChanges
-                ? new ColumnChanges(loader.metadata, table, () -> byteCount)
+                ? new ColumnChanges(loader.metadata, table, () -> isBodyComplete ? 0 : byteCount)
                 : null;
         RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report);
         return loader

@@ -13,22 +13,37 @@ import java.util.List;
  * @param readVersions it is refused if one of these partitions has a later version (S4)
  * @param keysReadIndex unless 0, it is refused if its partitions have a deletion that was not
  *     visible at this journal index
+ * @param storedSumBound see {@code MasterChecks.stored_sum_bound}
+ * @param knownPartitionIds see {@code MasterChecks.known_partition_ids}
  */
 public record CommitOptions(
     boolean twoPhase,
     Duration minPrecommitTimeout,
     List<PartitionVersion> readVersions,
-    long keysReadIndex) {
+    long keysReadIndex,
+    double storedSumBound,
+    List<Long> knownPartitionIds) {
   public static final CommitOptions UNCONDITIONAL =
       new CommitOptions(false, Duration.ZERO, List.of());
 
   public CommitOptions(
       boolean twoPhase, Duration minPrecommitTimeout, List<PartitionVersion> readVersions) {
-    this(twoPhase, minPrecommitTimeout, readVersions, 0);
+    this(twoPhase, minPrecommitTimeout, readVersions, 0, 0, List.of());
   }
 
   public CommitOptions withKeysReadIndex(long journalIndex) {
-    return new CommitOptions(twoPhase, minPrecommitTimeout, readVersions, journalIndex);
+    return new CommitOptions(
+        twoPhase,
+        minPrecommitTimeout,
+        readVersions,
+        journalIndex,
+        storedSumBound,
+        knownPartitionIds);
+  }
+
+  public CommitOptions withKnownPartitionIds(List<Long> partitionIds) {
+    return new CommitOptions(
+        twoPhase, minPrecommitTimeout, readVersions, keysReadIndex, storedSumBound, partitionIds);
   }
 
   /** Returns {@code Commit.precommit_timeout_millis}. */
@@ -39,7 +54,8 @@ public record CommitOptions(
   }
 
   /** Read versions exclude every concurrent write, and so replace {@code keysReadIndex}. */
-  CommitOptions withReadVersions(List<PartitionVersion> versions) {
-    return new CommitOptions(twoPhase, minPrecommitTimeout, versions);
+  public CommitOptions withReadVersions(List<PartitionVersion> versions, double sumBound) {
+    return new CommitOptions(
+        twoPhase, minPrecommitTimeout, versions, 0, sumBound, knownPartitionIds);
   }
 }

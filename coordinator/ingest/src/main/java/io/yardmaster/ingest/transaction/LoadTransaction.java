@@ -11,9 +11,9 @@ import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
-import io.yardmaster.protocol.PartitionVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -87,16 +87,11 @@ public final class LoadTransaction {
       WriteSchema schema,
       Chunk rows,
       List<LoadLabel> labels,
-      List<PartitionVersion> readVersions,
+      CommitOptions options,
       long deadlineNanos) {
     return begin(context, Kind.GROUP, schema)
         .thenComposeAsync(
-            transaction ->
-                transaction.commit(
-                    rows,
-                    labels,
-                    CommitOptions.UNCONDITIONAL.withReadVersions(readVersions),
-                    deadlineNanos),
+            transaction -> transaction.commit(rows, labels, options, deadlineNanos),
             context.loop());
   }
 
@@ -212,20 +207,22 @@ public final class LoadTransaction {
     context.loop().checkThread();
     context.guard().checkPartitions(writer.getPartitionIds());
 
-    Commit commit =
+    MetadataImage image = context.getImage();
+    List<PartitionWrite> writes = writer.getPartitionWrites();
+    Commit.Builder builder =
         Commit.newBuilder()
             .setTxnId(txnId)
             .setTableId(schema.tableId())
             .addAllLabels(labels)
             .addAllPartitions(
                 Lists.transform(
-                    writer.getPartitionWrites(),
-                    write -> effects.describeWrite(write.toBuilder(), options, context.getImage())))
+                    writes, write -> effects.describeWrite(write.toBuilder(), options, image)))
             .setStaged(writer.getStagedReplicas())
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
-            .addAllReadVersions(options.readVersions())
-            .build();
+            .addAllReadVersions(options.readVersions());
+    effects.describeMasterChecks(writes, options, image).ifPresent(builder::setMasterChecks);
+    Commit commit = builder.build();
     ended = true;
     commitStartNanos = context.loop().nanoTime();
     return proposeCommit(context, commit, deadlineNanos)

@@ -59,8 +59,8 @@ public final class StreamingTransaction {
   }
 
   /** Makes the commit fail with {@code CONFLICT} if one of the versions is outdated by then. */
-  public void setReadVersions(List<PartitionVersion> readVersions) {
-    options = options.withReadVersions(readVersions);
+  public void setReadVersions(List<PartitionVersion> readVersions, double storedSumBound) {
+    options = options.withReadVersions(readVersions, storedSumBound);
   }
 
   public void abort() {

@@ -3,7 +3,7 @@ package io.yardmaster.ingest.transaction;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
-import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.metadata.Columns;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
 import java.math.BigDecimal;
@@ -21,7 +21,7 @@ public record SumColumn(int index, Column column) {
     List<SumColumn> columns = new ArrayList<>();
     for (int index = 0; index < schema.columns().size(); index++) {
       Column column = schema.columns().get(index);
-      if (column.getAggregation() == Aggregation.SUM && !Types.isFloatingPoint(column.getType())) {
+      if (Columns.isExactSum(column)) {
         columns.add(new SumColumn(index, column));
       }
     }

@@ -5,12 +5,14 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.Staging;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -22,9 +24,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 
 /**
- * Purges expired recycled objects and temporary partitions, and adds and drops dynamic partitions.
+ * Purges expired recycled objects and what unfinished statements have left, and adds and drops
+ * dynamic partitions.
  */
 public final class CatalogMaintenance {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -39,6 +44,9 @@ public final class CatalogMaintenance {
 
   /** The retention restarts with each master, so that no skewed clock can shorten it. */
   private final Map<RecycledObject, Long> firstSeenNanos = new HashMap<>();
+
+  /** Likewise for temporary partitions. Only the background thread uses it. */
+  private final Map<Long, Long> firstSeenNanosByPartitionId = new ConcurrentHashMap<>();
 
   public CatalogMaintenance(Term term, CommandExecutor commands) {
     this.term = term;
@@ -78,24 +86,37 @@ public final class CatalogMaintenance {
 
   /** One table at a time, so that the heap never holds the missing partitions of all tables. */
   private void updateTablesFrom(long firstTableId) {
-    Catalog catalog = term.getImage().catalog();
+    MetadataImage image = term.getImage();
     Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
     term.computeInBackground(
-        () -> findNextPlan(catalog, firstTableId, now),
+        () -> findNextPlan(image, firstTableId, now),
         plan -> plan.ifPresentOrElse(this::executePlan, this::schedulePartitionUpdate));
   }
 
-  private Optional<Plan> findNextPlan(Catalog catalog, long firstTableId, Instant now) {
+  private Optional<Plan> findNextPlan(MetadataImage image, long firstTableId, Instant now) {
+    Catalog catalog = image.catalog();
+    firstSeenNanosByPartitionId
+        .keySet()
+        .removeIf(
+            id ->
+                !image.partitions().containsKey(id)
+                    || !image.getPartition(id).definition().hasStaging());
     return catalog.tables().tailMap(firstTableId).values().stream()
         .filter(table -> catalog.findTable(table.id()).isPresent())
-        .map(table -> planTable(table, now))
+        .map(table -> planTable(table, image, now))
         .filter(plan -> !plan.commands().isEmpty() || plan.failure().isPresent())
         .findFirst();
   }
 
-  private Plan planTable(Table table, Instant now) {
+  private Plan planTable(Table table, MetadataImage image, Instant now) {
+    if (isAbandoned(table, image)) {
+      Command.DropTable.Builder drop =
+          Command.DropTable.newBuilder().setTableId(table.id()).setOnlyIfUnloaded(true);
+      return new Plan(
+          table, List.of(Command.newBuilder().setDropTable(drop).build()), Optional.empty());
+    }
     List<Command> planned = new ArrayList<>();
-    planExpiry(table, now).ifPresent(planned::add);
+    planExpiry(table, now, this::measureAge).ifPresent(planned::add);
     try {
       DynamicPartitioning.parse(table.definition(), zone)
           .ifPresent(rule -> planned.addAll(rule.planCommands(table, now)));
@@ -106,12 +127,34 @@ public final class CatalogMaintenance {
     }
   }
 
+  /**
+   * Returns whether the coordinator of the table's CREATE TABLE AS SELECT died before its commit.
+   */
+  private static boolean isAbandoned(Table table, MetadataImage image) {
+    return table.awaitsFirstLoad()
+        && !image.isIdBlockOpen(table.events().getLoaderTxnId())
+        && image.unfinishedTransactions().values().stream()
+            .noneMatch(transaction -> transaction.getStatus().getTableId() == table.id());
+  }
+
+  private Duration measureAge(long partitionId) {
+    long nowNanos = term.nanoTime();
+    return Duration.ofNanos(
+        nowNanos - firstSeenNanosByPartitionId.computeIfAbsent(partitionId, _ -> nowNanos));
+  }
+
   /** Drops the partitions of an INSERT OVERWRITE whose coordinator has died. */
-  static Optional<Command> planExpiry(Table table, Instant now) {
+  static Optional<Command> planExpiry(
+      Table table, Instant now, LongFunction<Duration> ageByPartitionId) {
     Command.DropTemporaryPartitions.Builder drop = Command.DropTemporaryPartitions.newBuilder();
     for (PartitionIndex.Entry entry : table.partitions().streamTemporaryEntries().toList()) {
-      long expiryMillis = entry.definition().getStaging().getExpiryTimeMillis();
-      if (expiryMillis != 0 && expiryMillis < now.toEpochMilli()) {
+      Staging staging = entry.definition().getStaging();
+      boolean hasExpired =
+          staging.getTimeoutMillis() != 0
+              ? ageByPartitionId.apply(entry.id()).toMillis() > staging.getTimeoutMillis()
+              : staging.getExpiryTimeMillis() != 0
+                  && staging.getExpiryTimeMillis() < now.toEpochMilli();
+      if (hasExpired) {
         drop.addPartitionIds(entry.id());
       }
     }

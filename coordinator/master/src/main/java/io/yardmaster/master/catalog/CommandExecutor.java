@@ -121,6 +121,8 @@ public final class CommandExecutor {
       return;
     }
     CatalogConflicts.checkPrecommits(term.getImage(), preview.image());
+    CatalogConflicts.checkRecovery(
+        record.getCommand().getRecover(), term.getImage(), preview.image());
     CatalogLimits.Reservation reservation =
         limits.reserveCapacity(record.getCommand(), preview.image());
     proposeRecord(

@@ -5,17 +5,22 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.PartitionVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -45,9 +50,8 @@ public final class CatalogConflicts {
    */
   static Optional<String> findRejectionReason(Commit commit, MetadataImage image) {
     Catalog catalog = image.catalog();
-    if (image.unfinishedTransactions().containsKey(commit.getTxnId())
-        || catalog.findTable(commit.getTableId()).isEmpty()) {
-      return Optional.empty(); // Replay repeats its decision, or reports the drop.
+    if (catalog.findTable(commit.getTableId()).isEmpty()) {
+      return Optional.empty(); // Replay reports the drop.
     }
     return commit.getLabelsList().stream()
         .filter(label -> !label.getTableName().isEmpty())
@@ -62,6 +66,24 @@ public final class CatalogConflicts {
             label ->
                 "table '%s.%s' was replaced or renamed during the load"
                     .formatted(label.getDatabaseName(), label.getTableName()));
+  }
+
+  /**
+   * Returns the initial versions of the partitions that the writer of {@code commit} did not know,
+   * if it asks for that check. As read versions, they make replay refuse it after a load into one.
+   */
+  static List<PartitionVersion> listUnknownPartitions(Commit commit, MetadataImage image) {
+    Set<Long> knownIds = Set.copyOf(commit.getMasterChecks().getKnownPartitionIdsList());
+    return image.catalog().findTable(commit.getTableId()).filter(_ -> !knownIds.isEmpty()).stream()
+        .flatMap(table -> table.partitions().getEntries().stream())
+        .filter(entry -> !knownIds.contains(entry.id()))
+        .map(
+            entry ->
+                PartitionVersion.newBuilder()
+                    .setPartitionId(entry.id())
+                    .setVersion(Partition.INITIAL_VERSION)
+                    .build())
+        .toList();
   }
 
   /** Returns {@code commit} without the names that replay does not store. */
@@ -92,6 +114,37 @@ public final class CatalogConflicts {
                 .formatted(table.name(), status.getTxnId(), status.getFirstLabel()));
       }
     }
+  }
+
+  /**
+   * Throws if a RECOVER PARTITION that results in {@code after} displaces a partition with other
+   * keys. Replay displaces any unused one with the recovered name, in order to undo TRUNCATE.
+   */
+  public static void checkRecovery(
+      Command.Recover command, MetadataImage before, MetadataImage after) {
+    if (command.getKind() != RecycledObject.Kind.PARTITION) {
+      return;
+    }
+    String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
+    Table table = before.catalog().getTable(command.getParentId());
+    PartitionDefinition recovered =
+        after.catalog().getTable(table.id()).getPartition(name).definition();
+    if (table
+        .partitions()
+        .findByName(name)
+        .filter(entry -> !hasSameKeys(entry.definition(), recovered))
+        .isPresent()) {
+      throw new YardmasterException(
+          ErrorCode.PARTITION_EXISTS,
+          "Partition '%s' of table '%s' already exists, with other keys than the recovered one"
+              .formatted(name, table.name()));
+    }
+  }
+
+  private static boolean hasSameKeys(PartitionDefinition first, PartitionDefinition second) {
+    return first.getLowerBound().equals(second.getLowerBound())
+        && first.getUpperBound().equals(second.getUpperBound())
+        && Set.copyOf(first.getListKeysList()).equals(Set.copyOf(second.getListKeysList()));
   }
 
   /** Returns an abort for each pre-commit that could commit only a part of its rows. */

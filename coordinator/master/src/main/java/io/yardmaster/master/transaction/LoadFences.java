@@ -28,7 +28,7 @@ final class LoadFences {
   }
 
   Optional<String> findRejectionReason(Commit commit) {
-    if (expiryNanosByPartitionId.isEmpty() || isAccepted(commit)) {
+    if (expiryNanosByPartitionId.isEmpty() || isSecondPhase(commit)) {
       return Optional.empty();
     }
     return commit.getPartitionsList().stream()
@@ -38,10 +38,8 @@ final class LoadFences {
         .map("an INSERT OVERWRITE is replacing partitionId=%d. Retry when it has ended"::formatted);
   }
 
-  /** Returns whether {@code commit} repeats an accepted one, or is a load's second phase. */
-  private boolean isAccepted(Commit commit) {
-    return term.getImage().unfinishedTransactions().containsKey(commit.getTxnId())
-        || commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
+  private static boolean isSecondPhase(Commit commit) {
+    return commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
   }
 
   private boolean isFenced(long partitionId) {

@@ -8,6 +8,7 @@ import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
@@ -25,9 +26,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,8 @@ public final class TransactionManager {
   private final LoadFences fences;
   private final CommitBarrier barrier;
   private final PrecommitLimit precommitLimit;
+  private final UnjournaledConflicts unjournaledConflicts;
+  private final Set<Long> proposedTxnIds = new HashSet<>();
   private final Map<Long, EventLoop.Cancellable> precommitTimers = new HashMap<>();
   private final Map<Long, CommitHold> holdsByTable = new HashMap<>();
 
@@ -78,6 +83,7 @@ public final class TransactionManager {
     fences = new LoadFences(term);
     barrier = new CommitBarrier(term);
     precommitLimit = new PrecommitLimit(term);
+    unjournaledConflicts = new UnjournaledConflicts(term);
   }
 
   /** Takes over the unfinished transactions of earlier masters. */
@@ -139,7 +145,11 @@ public final class TransactionManager {
                 record,
                 unreachable
                     .map(rows -> "no reachable replica holds " + rows)
-                    .or(() -> describeDivergence(transaction.getStatus().getPartitionsList())),
+                    .or(() -> describeDivergence(transaction.getStatus().getPartitionsList()))
+                    .or(
+                        () ->
+                            findReplayDefect(
+                                JournalRecord.newBuilder().setCommitPrecommitted(record).build())),
                 callback));
   }
 
@@ -196,9 +206,11 @@ public final class TransactionManager {
 
   /**
    * Holds the table's other commits back, so that a read-modify-write that keeps losing to them can
-   * succeed (S4). Calls back once the table's earlier commits are visible.
+   * succeed (S4). Calls back once the earlier commits into {@code partitionIds} are visible, or,
+   * without any, those into the table.
    */
-  public void holdCommits(long tableId, long holderAttemptId, Runnable callback) {
+  public void holdCommits(
+      long tableId, long holderAttemptId, Set<Long> partitionIds, Runnable callback) {
     CommitHold hold =
         holdsByTable.computeIfAbsent(
             tableId,
@@ -209,10 +221,10 @@ public final class TransactionManager {
                     new ArrayList<>(),
                     term.schedule(MAX_HOLD_DURATION, () -> releaseCommits(tableId))));
     if (hold.holderAttemptId() != holderAttemptId) {
-      hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, callback));
+      hold.laterHolds().add(() -> holdCommits(tableId, holderAttemptId, partitionIds, callback));
       return;
     }
-    barrier.awaitEarlierCommits(() -> awaitTableVisible(tableId, callback));
+    barrier.awaitEarlierCommits(() -> awaitTableVisible(tableId, partitionIds, callback));
   }
 
   /** Rejects loads into the lease's partitions. Calls back once earlier ones are journaled. */
@@ -221,7 +233,7 @@ public final class TransactionManager {
     barrier.awaitEarlierCommits(callback);
   }
 
-  private void awaitTableVisible(long tableId, Runnable callback) {
+  private void awaitTableVisible(long tableId, Set<Long> partitionIds, Runnable callback) {
     term.getImage().unfinishedTransactions().values().stream()
         .map(UnfinishedTransaction::getStatus)
         .filter(
@@ -229,13 +241,18 @@ public final class TransactionManager {
                 holdsByTable.containsKey(tableId)
                     && status.getTableId() == tableId
                     && status.getState() == TransactionState.COMMITTED)
+        .filter(
+            status ->
+                partitionIds.isEmpty()
+                    || status.getPartitionsList().stream()
+                        .anyMatch(write -> partitionIds.contains(write.getPartitionId())))
         .findFirst()
         .ifPresentOrElse(
             status ->
                 awaitVisible(
                     status.getTxnId(),
                     MAX_HOLD_DURATION,
-                    _ -> awaitTableVisible(tableId, callback)),
+                    _ -> awaitTableVisible(tableId, partitionIds, callback)),
             callback);
   }
 
@@ -253,20 +270,73 @@ public final class TransactionManager {
   }
 
   private void proposeCommitOrAbort(Commit commit, Consumer<Outcome> callback) {
+    MetadataImage image = term.getImage();
+    long txnId = commit.getTxnId();
+    JournalRecord.Builder record =
+        JournalRecord.newBuilder().setCommit(createJournaledCommit(commit, image));
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
-    describeDivergence(commit.getPartitionsList())
-        .or(() -> CatalogConflicts.findRejectionReason(commit, term.getImage()))
-        .or(() -> fences.findRejectionReason(commit))
-        .or(() -> precommitLimit.tryReserveRowsets(commit))
-        .map(reason -> Abort.newBuilder().setTxnId(commit.getTxnId()).setReason(reason))
-        .ifPresentOrElse(
-            abort -> abort(abort.addAllNodeIds(nodeIds).build(), callback),
+    if (proposedTxnIds.contains(txnId) || image.unfinishedTransactions().containsKey(txnId)) {
+      // Replay repeats its decision. An abort would undo a pre-commit that it has accepted.
+      propose(record, nodeIds, callback);
+      return;
+    }
+    Optional<CommitRefusal> refusal = findRefusal(commit, record.build());
+    if (refusal.isPresent()) {
+      abort(
+          Abort.newBuilder()
+              .setTxnId(txnId)
+              .setReason(refusal.get().reason())
+              .addAllNodeIds(nodeIds)
+              .build(),
+          outcome -> callback.accept(refusal.get().describeOutcome(outcome)));
+      return;
+    }
+    proposedTxnIds.add(txnId);
+    unjournaledConflicts.addCommit(commit);
+    propose(
+        record,
+        nodeIds,
+        outcome -> {
+          proposedTxnIds.remove(txnId);
+          if (!Term.isAccepted(outcome)) {
+            advanceTransaction(txnId);
+          }
+          callback.accept(outcome);
+        });
+  }
+
+  private static Commit createJournaledCommit(Commit commit, MetadataImage image) {
+    Commit result = CatalogConflicts.removeUnusedNames(commit, image);
+    return !result.hasMasterChecks()
+        ? result
+        : UnjournaledConflicts.applyDescribedWrites(result, image).toBuilder()
+            .addAllReadVersions(CatalogConflicts.listUnknownPartitions(commit, image))
+            .clearMasterChecks()
+            .build();
+  }
+
+  /** The last check reserves rowsets. */
+  private Optional<CommitRefusal> findRefusal(Commit commit, JournalRecord record) {
+    return CommitRefusal.findRepeatedAttempts(commit, term.getHistory())
+        .or(() -> unjournaledConflicts.findConflict(commit).map(CommitRefusal::ofConflict))
+        .or(
             () ->
-                propose(
-                    JournalRecord.newBuilder()
-                        .setCommit(CatalogConflicts.removeUnusedNames(commit, term.getImage())),
-                    nodeIds,
-                    callback));
+                describeDivergence(commit.getPartitionsList())
+                    .or(() -> CatalogConflicts.findRejectionReason(commit, term.getImage()))
+                    .or(() -> fences.findRejectionReason(commit))
+                    .or(() -> findReplayDefect(record))
+                    .or(() -> precommitLimit.tryReserveRowsets(commit))
+                    .map(CommitRefusal::ofReason));
+  }
+
+  /** Returns a reason if the replay of {@code record} would stop every member. */
+  private Optional<String> findReplayDefect(JournalRecord record) {
+    try {
+      var _ = term.previewRecord(record);
+      return Optional.empty();
+    } catch (YardmasterException e) {
+      return Optional.of("its record cannot be replayed: " + e.getMessage());
+    }
   }
 
   /** Ignores {@code refusalReason} if another request has decided the transaction meanwhile. */
@@ -348,6 +418,7 @@ public final class TransactionManager {
       return;
     }
     precommitLimit.releaseRowsets(txnId);
+    unjournaledConflicts.finishTransaction(txnId, /* isCommitted= */ transaction != null);
     EventLoop.Cancellable timer = precommitTimers.remove(txnId);
     if (timer != null) {
       timer.cancel();

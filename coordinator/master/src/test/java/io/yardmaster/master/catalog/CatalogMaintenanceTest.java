@@ -8,6 +8,7 @@ import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TableDefinition;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,8 @@ class CatalogMaintenanceTest {
     Table table = new Table(9, 8, "daily", TableDefinition.getDefaultInstance(), partitions);
 
     Command command =
-        CatalogMaintenance.planExpiry(table, Instant.ofEpochMilli(1_000)).orElseThrow();
+        CatalogMaintenance.planExpiry(table, Instant.ofEpochMilli(1_000), _ -> Duration.ZERO)
+            .orElseThrow();
 
     assertThat(command.getDropTemporaryPartitions().getPartitionIdsList()).containsExactly(2L);
   }

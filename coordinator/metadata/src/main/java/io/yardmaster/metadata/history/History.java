@@ -73,6 +73,21 @@ public record History(VersionedStore store, MetadataImage image) {
         .filter(status -> !isReleased(databaseId, status));
   }
 
+  /** Returns the label as {@code attempt} committed it, even if it was released since. */
+  public Optional<LabelStatus> findCommittedAttempt(long databaseId, LoadLabel attempt) {
+    return store
+        .findVersions(createLabelKey(databaseId, attempt.getLabel()), LabelStatus.parser())
+        .values()
+        .stream()
+        .filter(
+            label ->
+                label.getState() == TransactionState.COMMITTED
+                    && label.getAttemptId() != 0
+                    && label.getAttemptId() == attempt.getAttemptId())
+        .findFirst()
+        .map(this::addState);
+  }
+
   /** Returns the labels that start with {@code prefix}, lazily and in byte order. */
   public Stream<LabelStatus> streamLabels(long databaseId, String prefix) {
     ByteString prefixKey = createLabelKey(databaseId, prefix);
@@ -109,6 +124,9 @@ public record History(VersionedStore store, MetadataImage image) {
             .setTxnId(transaction.getTxnId());
     if (transaction.getState() == TransactionState.COMMITTED) {
       status.setState(TransactionState.COMMITTED).setTableId(transaction.getTableId());
+    }
+    if (image.supports(Feature.LABEL_PARTITIONS)) {
+      status.addAllPartitionIds(label.getPartitionIdsList());
     }
     store.put(createLabelKey(transaction.getDatabaseId(), label.getLabel()), status.build());
   }

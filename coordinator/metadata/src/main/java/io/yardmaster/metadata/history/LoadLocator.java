@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.history;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LabelStatus;
@@ -7,6 +8,7 @@ import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +37,23 @@ public final class LoadLocator {
   public LoadLocator(History history) {
     this.history = history;
     catalog = history.image().catalog();
+  }
+
+  /** Returns {@code transaction} without the partitions that only its other loads wrote. */
+  public static TransactionStatus restrictToLabel(
+      TransactionStatus transaction, LabelStatus label) {
+    if (label.getPartitionIdsCount() == 0 || label.getTxnId() != transaction.getTxnId()) {
+      return transaction;
+    }
+    return transaction.toBuilder()
+        .clearPartitions()
+        .addAllPartitions(
+            Iterables.filter(
+                transaction.getPartitionsList(),
+                write ->
+                    Collections.binarySearch(label.getPartitionIdsList(), write.getPartitionId())
+                        >= 0))
+        .build();
   }
 
   /** Returns whether the table that answers for {@code load} is gone, or has lost all its rows. */

@@ -4,12 +4,21 @@ import static io.yardmaster.metadata.replay.MetadataDelta.require;
 
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TableEvents;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Creates, alters and renames databases, tables and views. */
 record CatalogReplay(MetadataDelta delta) {
@@ -37,6 +46,11 @@ record CatalogReplay(MetadataDelta delta) {
             command.getName(),
             command.getDefinition(),
             PartitionIndex.EMPTY);
+    if (command.getLoaderTxnId() != 0 && delta.toImage().supports(Feature.TABLE_LOADERS)) {
+      table =
+          table.withEvents(
+              TableEvents.newBuilder().setLoaderTxnId(command.getLoaderTxnId()).build());
+    }
     delta.catalog = delta.catalog.linkTable(table);
     PartitionReplay partitions = new PartitionReplay(delta);
     Command.AddPartitions.Builder addition =
@@ -65,7 +79,42 @@ record CatalogReplay(MetadataDelta delta) {
         ErrorCode.NOT_SUPPORTED,
         "Changing replication_num of table '%s' is not supported",
         table.name());
-    delta.catalog = delta.catalog.withTable(table.withDefinition(command.getDefinition()));
+    TableDefinition definition =
+        delta.toImage().supports(Feature.FORMER_COLUMN_NAMES)
+            ? addFormerNames(command.getDefinition(), table.definition())
+            : command.getDefinition();
+    delta.catalog = delta.catalog.withTable(table.withDefinition(definition));
+  }
+
+  private static TableDefinition addFormerNames(
+      TableDefinition definition, TableDefinition previous) {
+    Set<String> currentNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    definition.getColumnsList().forEach(column -> currentNames.add(column.getName()));
+    Map<Integer, ColumnDefinition> previousById = new HashMap<>();
+    previous
+        .getColumnsList()
+        .forEach(column -> previousById.put(column.getColumn().getColumnId(), column));
+    TableDefinition.Builder result = definition.toBuilder();
+    for (ColumnDefinition.Builder column : result.getColumnsBuilderList()) {
+      ColumnDefinition earlier = previousById.get(column.getColumn().getColumnId());
+      column.clearFormerNames();
+      if (earlier != null) {
+        Stream.concat(earlier.getFormerNamesList().stream(), Stream.of(earlier.getName()))
+            .filter(name -> !currentNames.contains(name))
+            .forEach(column::addFormerNames);
+      }
+    }
+    return result.build();
+  }
+
+  /** Ends the wait of a CREATE TABLE AS SELECT for the table's first commit, if there is one. */
+  void clearLoader(long tableId) {
+    Table table = delta.catalog.tables().get(tableId);
+    if (table != null && table.awaitsFirstLoad()) {
+      delta.catalog =
+          delta.catalog.withTable(
+              table.withEvents(table.events().toBuilder().clearLoaderTxnId().build()));
+    }
   }
 
   void renameTable(Command.RenameTable command) {
@@ -75,6 +124,7 @@ record CatalogReplay(MetadataDelta delta) {
   }
 
   void swapTables(Command.SwapTables command) {
+    clearLoader(command.getTableId());
     Table table = delta.catalog.getTable(command.getTableId());
     Table otherTable = delta.catalog.getTable(command.getOtherTableId());
     delta.catalog =

@@ -52,7 +52,9 @@ record LabelReplay(MetadataDelta delta) {
         before.supports(Feature.LABEL_LINEAGES)
             ? before.catalog().getTable(predecessorId).events().toBuilder()
             : TableEvents.newBuilder();
-    putEvents(delta.catalog.getTable(tableId), events.setReplaceIndex(delta.journalIndex).build());
+    putEvents(
+        delta.catalog.getTable(tableId),
+        events.clearLoaderTxnId().setReplaceIndex(delta.journalIndex).build());
   }
 
   void recordTruncation(Command.Truncate command) {

@@ -38,8 +38,23 @@ record RecycleReplay(MetadataDelta delta) {
   }
 
   void dropTable(Command.DropTable command) {
-    delta.catalog = delta.catalog.unlinkTable(delta.catalog.getTable(command.getTableId()));
-    discardObject(RecycledObject.Kind.TABLE, command.getTableId(), command.getForce());
+    long tableId = command.getTableId();
+    if (command.getOnlyIfUnloaded()) {
+      delta.toImage().requireFeature(Feature.TABLE_LOADERS, "Dropping an unloaded table");
+      Table table = delta.catalog.getTable(tableId);
+      require(
+          table.awaitsFirstLoad()
+              && listPartitionIds(table).stream()
+                  .map(delta::getPartition)
+                  .allMatch(delta.toImage().createUnusedPartitionFilter()),
+          ErrorCode.CONFLICT,
+          "Table '%s' has a load",
+          table.name());
+    }
+    new CatalogReplay(delta).clearLoader(tableId);
+    delta.catalog = delta.catalog.unlinkTable(delta.catalog.getTable(tableId));
+    discardObject(
+        RecycledObject.Kind.TABLE, tableId, command.getForce() || command.getOnlyIfUnloaded());
   }
 
   void dropPartitions(Command.DropPartitions command) {

@@ -325,6 +325,7 @@ record TransactionReplay(MetadataDelta delta) {
     }
     TransactionStatus status = builder.build();
     putUnfinished(UnfinishedTransaction.newBuilder().setStatus(status).setStaged(staged));
+    new CatalogReplay(delta).clearLoader(status.getTableId());
     delta.writeHistory(history -> history.putDecision(status));
     return status;
   }

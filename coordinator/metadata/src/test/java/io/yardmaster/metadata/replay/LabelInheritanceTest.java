@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.LoadLocator;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.ExportedLabel;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
@@ -131,6 +135,27 @@ class LabelInheritanceTest extends ReplayTestBase {
     truncateTable("events");
 
     assertThat(getPresence(load, "events")).isEqualTo("REMOVED");
+  }
+
+  @Test
+  void labelOfSharedTransactionFollowsItsOwnPartitions() {
+    raiseFeatureLevel(3);
+    Command.Builder addition = Command.newBuilder();
+    addition.getAddPartitionsBuilder().setTableId(tableId).addPartitions(defineLessThan(90));
+    long partitionId = execute(addition, 1).getPartitionIds(0);
+    apply(
+        JournalRecord.newBuilder()
+            .setReplicasCreated(ReplicasCreated.newBuilder().addPartitionIds(partitionId)));
+    Commit.Builder group = newCommit("wide", 1, 2, 3);
+    group.addPartitionsBuilder().setPartitionId(partitionId);
+    group.addLabelsBuilder().setLabel("kept").addPartitionIds(partitionId);
+    group.addLabelsBuilder().setLabel("removed").addPartitionIds(getPartition("p10").id());
+    TransactionStatus transaction = commit(group);
+    truncateTable("events", "p10");
+
+    assertThat(getHistory(image).streamLabels(databaseId, ""))
+        .map(label -> getPresence(LoadLocator.restrictToLabel(transaction, label), "events"))
+        .containsExactly("PRESENT", "REMOVED", "PARTLY_REMOVED");
   }
 
   private TransactionStatus loadTable(String name) {

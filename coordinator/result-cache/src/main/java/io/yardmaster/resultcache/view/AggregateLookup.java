@@ -27,7 +27,6 @@ final class AggregateLookup implements ViewLookup {
   /** Bounds the working memory of a rollup of several partitions, at about 100 bytes a range. */
   private static final int MAX_COMBINED_RANGE_COUNT = 250_000;
 
-  private final RowSource source;
   private final List<Expr> groups;
   private final List<Measure> calls;
   private final RowLayout layout;
@@ -42,7 +41,7 @@ final class AggregateLookup implements ViewLookup {
       List<Expr> groups,
       List<Measure> calls,
       boolean isAppendOnly) {
-    this.source = source;
+
     this.groups = groups;
     this.calls = calls;
     Set<Measure> measures = new LinkedHashSet<>(List.of(Measure.ROW_COUNT));
@@ -153,8 +152,11 @@ final class AggregateLookup implements ViewLookup {
   }
 
   /** Returns the measure that counts the rows in which no argument of {@code call} is NULL. */
-  private Measure countValues(Measure call) {
-    return Iterables.any(call.arguments(), source::isNullable)
+  private static Measure countValues(Measure call) {
+    // A NOT NULL column can store NULL, for example after a partial update by release 0.1.0.
+    return Iterables.any(
+            call.arguments(),
+            argument -> !(argument instanceof Expr.Constant constant) || constant.value() == null)
         ? new Measure(PlanNode.Aggregate.Function.COUNT, call.arguments())
         : Measure.ROW_COUNT;
   }

@@ -21,16 +21,6 @@ record RowSource(List<Column> columns, List<ConstantJoin> joins, List<DataType> 
     this(columns, List.of(), List.copyOf(Lists.transform(columns, Column::getType)));
   }
 
-  /** Returns false only if {@code expression} is never NULL. */
-  boolean isNullable(Expr expression) {
-    return switch (expression) {
-      case Expr.ColumnReference(int index, _) ->
-          index >= columns.size() || columns.get(index).getNullable();
-      case Expr.Constant constant -> constant.value() == null;
-      case Expr.Call _ -> true;
-    };
-  }
-
   /** Appends the nodes that return the source rows which satisfy {@code conjuncts}. */
   void writePlan(PlanWriter plan, List<Expr> conjuncts) {
     List<Expr> scanConjuncts = new ArrayList<>();

@@ -169,6 +169,11 @@ public final class Session {
     assumesWriteLock = isAssumed;
   }
 
+  /** Returns whether a write has committed since the last COMMIT, with autocommit disabled. */
+  public boolean hasCommittedWrites() {
+    return transactionMode == TransactionMode.WRITTEN;
+  }
+
   TransactionMode getTransactionMode() {
     return transactionMode;
   }

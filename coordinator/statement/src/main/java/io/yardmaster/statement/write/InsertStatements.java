@@ -45,6 +45,7 @@ import io.yardmaster.statement.support.Tables;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** INSERT and CREATE TABLE AS SELECT. */
@@ -135,35 +136,67 @@ public final class InsertStatements {
                 statement.tableDefinition(),
                 Lists.transform(plan.columns(), ColumnTypes::describeResult))
             : TableDecoder.decodeTable(name, statement.tableDefinition());
-    if (statement.ifNotExists() != null
-        && context.getImage().catalog().findTable(name.database(), name.table()).isPresent()) {
+    Optional<Table> existing =
+        context.getImage().catalog().findTable(name.database(), name.table());
+    if (statement.ifNotExists() != null && existing.isPresent()) {
+      if (existing.get().awaitsFirstLoad()) {
+        throw createError(
+            ErrorCode.CONFLICT,
+            "Table '%s' exists, but its CREATE TABLE AS SELECT has not stored the rows. Retry once that statement has succeeded or the table is dropped",
+            name.table());
+      }
       return StatementResult.EMPTY;
     }
+    long loaderTxnId =
+        context.getImage().supports(Feature.TABLE_LOADERS)
+            ? context.awaitResult(context.getCluster().master().allocateTxnId().copy())
+            : 0;
     long tableId =
-        context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
+        context
+            .executeCommand(
+                Command.newBuilder()
+                    .setCreateTable(command.toBuilder().setLoaderTxnId(loaderTxnId)))
+            .getObjectId();
     try {
       Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
       LoadRequest request = SqlLoads.createRequest(table, context).build();
       return loadQueryResult(
           request, queries.planStoredQuery(context, statement.query(), request.columns()));
-    } catch (YardmasterException e) {
-      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-        dropCreatedTable(tableId, e);
-      }
+    } catch (RuntimeException e) {
+      dropCreatedTable(tableId, loaderTxnId != 0, YardmasterException.from(e));
       throw e;
     }
   }
 
-  private void dropCreatedTable(long tableId, YardmasterException loadFailure) {
+  private void dropCreatedTable(long tableId, boolean hasLoader, YardmasterException loadFailure) {
+    Command.DropTable.Builder drop = Command.DropTable.newBuilder().setTableId(tableId);
     try {
-      // Into the recycle bin, in case another client has already loaded rows.
-      context.executeCommand(
-          Command.newBuilder().setDropTable(Command.DropTable.newBuilder().setTableId(tableId)));
+      // Replay purges the table only before a commit, so that is safe after an unknown outcome.
+      if (!(hasLoader && tryDropUnloadedTable(tableId))
+          && loadFailure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        // Into the recycle bin, in case another client has already loaded rows.
+        context.executeCommand(Command.newBuilder().setDropTable(drop));
+      }
     } catch (YardmasterException e) {
       throw new YardmasterException(
           loadFailure.getCode(),
           "%s. Cannot drop the new table: %s".formatted(loadFailure.getMessage(), e.getMessage()),
           e);
+    }
+  }
+
+  private boolean tryDropUnloadedTable(long tableId) {
+    try {
+      context.executeCommand(
+          Command.newBuilder()
+              .setDropTable(
+                  Command.DropTable.newBuilder().setTableId(tableId).setOnlyIfUnloaded(true)));
+      return true;
+    } catch (YardmasterException e) {
+      if (e.getCode() != ErrorCode.CONFLICT) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
@@ -18,7 +19,9 @@ import java.util.UUID;
  * to a temporary copy of each partition. One command then installs all copies.
  */
 final class PartitionOverwrite implements AutoCloseable {
-  /** Keeps the master from dropping the partitions early if its clock is ahead. */
+  /**
+   * Covers the commands after the load, and below feature level 3 a master whose clock is ahead.
+   */
   private static final Duration EXPIRY_MARGIN = Duration.ofMinutes(1);
 
   private record Copy(PartitionIndex.Entry original, long partitionId) {}
@@ -31,11 +34,13 @@ final class PartitionOverwrite implements AutoCloseable {
   PartitionOverwrite(StatementContext context, Table table) {
     this.context = context;
     this.tableId = table.id();
+    Duration timeout = context.getRemainingTime().plus(EXPIRY_MARGIN);
     this.staging =
         Staging.newBuilder()
             .setArea("overwrite-" + UUID.randomUUID())
-            .setExpiryTimeMillis(
-                Instant.now().plus(context.getRemainingTime()).plus(EXPIRY_MARGIN).toEpochMilli())
+            .setExpiryTimeMillis(Instant.now().plus(timeout).toEpochMilli())
+            .setTimeoutMillis(
+                context.getImage().supports(Feature.STAGING_TIMEOUTS) ? timeout.toMillis() : 0)
             .build();
   }
 

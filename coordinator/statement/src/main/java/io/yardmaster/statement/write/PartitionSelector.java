@@ -37,9 +37,9 @@ record PartitionSelector(MetadataImage image, Table table) {
    * targets}. A concurrent load into a target and into a partition that was skipped as empty would
    * otherwise lose only part of its rows.
    *
-   * <p>Either side detects such a load. The empty partitions rarely conflict, but cannot stand for
-   * those that loads have yet to create. A retry names the targets too, because only a commit with
-   * read versions passes the master's hold.
+   * <p>Either side detects such a load. The empty partitions rarely conflict, and the master adds
+   * those that are newer than the snapshot. With automatic partitions, loads create those often. A
+   * retry names the targets too, because only a commit with read versions passes the master's hold.
    */
   List<PartitionVersion> findDeletePreconditions(List<Partition> targets, boolean isRetry) {
     Stream<Partition> partitions =

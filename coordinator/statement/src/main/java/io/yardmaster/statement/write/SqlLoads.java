@@ -83,7 +83,7 @@ final class SqlLoads {
       context.markRowsCommitted(); // They may be, so a ROLLBACK must not report success.
       throw new YardmasterException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "The statement may still take effect; check with SHOW TRANSACTION WHERE label = '%s'. %s"
+          "The statement may still take effect; check with SHOW TRANSACTION WHERE label = '%1$s'. Until that finds it, repeat an INSERT only WITH LABEL `%1$s`. %2$s"
               .formatted(request.label(), e.getMessage()),
           e);
     }

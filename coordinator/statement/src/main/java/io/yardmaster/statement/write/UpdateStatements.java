@@ -5,16 +5,20 @@ import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeName;
 import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
+import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.row.ColumnValues;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -83,6 +87,9 @@ public final class UpdateStatements {
   private final QueryRunner queries;
   private final LoadService loads;
   private final SyntaxTreeBuilder trees;
+
+  /** The partitions whose rows the last attempt read or deleted. */
+  private List<Long> attemptPartitionIds = List.of();
 
   public UpdateStatements(StatementContext context, QueryRunner queries, LoadService loads) {
     this.context = context;
@@ -170,6 +177,7 @@ public final class UpdateStatements {
               .selectPartitions(
                   partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
               .toList();
+      attemptPartitionIds = Lists.transform(partitions, Partition::id);
       Optional<StatementResult> result =
           deletion.tryDeleteRows(
               table,
@@ -223,7 +231,10 @@ public final class UpdateStatements {
         return statement.execute(table, /* isRetry= */ attempt > 1);
       } catch (YardmasterException e) {
         boolean outlastedHold = attempt > 1 && context.getElapsedTime().compareTo(holdEnd) > 0;
-        if (e.getCode() != ErrorCode.CONFLICT || outlastedHold || attempt == MAX_ATTEMPTS) {
+        if (e.getCode() != ErrorCode.CONFLICT
+            || outlastedHold
+            || attempt == MAX_ATTEMPTS
+            || !awaitCommittedVersions()) {
           throw e;
         }
       }
@@ -232,9 +243,32 @@ public final class UpdateStatements {
               .getCluster()
               .master()
               .executeAdminRequest(
-                  AdminRequest.newBuilder().setHoldCommitsTableId(table.id()).build()));
+                  AdminRequest.newBuilder()
+                      .setHoldCommitsTableId(table.id())
+                      .addAllAwaitedPartitionIds(attemptPartitionIds)
+                      .build()));
       context.discardImage();
     }
+  }
+
+  /**
+   * Returns false if a commit into the last attempt's partitions does not become visible. A hold
+   * would then only delay the table's other loads.
+   */
+  private boolean awaitCommittedVersions() {
+    MetadataView metadata = context.getCluster().metadata();
+    MetadataImage current = context.awaitResult(metadata.awaitReadBarrier());
+    List<Partition> targets =
+        attemptPartitionIds.stream()
+            .map(current.partitions()::get)
+            .filter(Objects::nonNull)
+            .toList();
+    return context.awaitResult(
+        metadata
+            .awaitImage(
+                image -> targets.stream().allMatch(target -> target.isPublishedIn(image)),
+                loads.getTransactionContext().commitTimeout())
+            .handle((_, failure) -> failure == null));
   }
 
   /** Writes the keys and the assigned columns as a partial update (R6). */
@@ -258,10 +292,12 @@ public final class UpdateStatements {
                   name);
             });
 
+    Optional<ColumnDefinition> sequence =
+        Tables.findSequenceColumn(definition).filter(values::containsKey);
     List<SelectItem> items =
         Stream.concat(
                 values.values().stream(),
-                Stream.of(createSequenceCheck(rewrite.source(), definition, values)))
+                sequence.stream().map(column -> referenceColumn(rewrite.source(), column)))
             .<SelectItem>map(value -> new SelectItem.SingleColumn(value, null, "value"))
             .toList();
     QueryPlan plan =
@@ -278,6 +314,7 @@ public final class UpdateStatements {
                     null)));
     List<PartitionVersion> readVersions =
         new PartitionSelector(context.getImage(), table).findReadVersions(plan.root());
+    attemptPartitionIds = Lists.transform(readVersions, PartitionVersion::getPartitionId);
     LoadRequest request =
         SqlLoads.createRequest(table, context)
             .setColumns(List.copyOf(values.keySet()))
@@ -286,7 +323,15 @@ public final class UpdateStatements {
             .build();
     try (QueryResult result = queries.openResult(context, plan)) {
       return SqlLoads.loadRows(
-          loads, request, () -> applySequenceCheck(result.nextBatch()), context);
+          loads,
+          request,
+          () -> {
+            Batch rows = result.nextBatch();
+            return rows == null || sequence.isEmpty()
+                ? rows
+                : checkSequenceValues(rows, request, sequence.get());
+          },
+          context);
     }
   }
 
@@ -310,35 +355,27 @@ public final class UpdateStatements {
     return new SqlExpression.ColumnName(parts);
   }
 
-  /** Returns an expression that is TRUE for a row that nodes would ignore as outdated (R4). */
-  private static SqlExpression createSequenceCheck(
-      TableReference.NamedTable source,
-      TableDefinition table,
-      Map<ColumnDefinition, SqlExpression> values) {
-    return Tables.findSequenceColumn(table)
-        .filter(values::containsKey)
-        .<SqlExpression>map(
-            column -> {
-              SqlExpression oldValue = referenceColumn(source, column);
-              SqlExpression hasOldValue = new SqlExpression.Call("=", oldValue, oldValue);
-              return new SqlExpression.Call(
-                  "coalesce",
-                  new SqlExpression.Call("<", requireNonNull(values.get(column)), oldValue),
-                  hasOldValue);
-            })
-        .orElse(new SqlExpression.Constant(false));
-  }
-
-  /** Removes the last column, which is the result of {@link #createSequenceCheck}. */
-  private static @Nullable Batch applySequenceCheck(@Nullable Batch rows) {
-    if (rows == null) {
-      return null;
+  /**
+   * Throws for a row that nodes would ignore as outdated (R4), by the value that the load will
+   * store. Returns {@code rows} without their last column, which has the stored sequence values.
+   */
+  private static Batch checkSequenceValues(
+      Batch rows, LoadRequest request, ColumnDefinition sequence) {
+    Vector assigned = rows.getColumn(request.columns().indexOf(sequence));
+    Vector stored = rows.getColumn(request.columns().size());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Object source = assigned.getObject(row);
+      boolean isNull = source == null || source.equals("");
+      Object value =
+          source == null || isNull
+              ? null
+              : ColumnValues.convertValue(source, assigned.getType(), sequence, request.timeZone());
+      // The load rejects a value that does not fit its column.
+      checkValid(
+          (value == null && !isNull) || Values.compare(value, stored.getObject(row)) >= 0,
+          "UPDATE cannot lower a row's sequence column");
     }
-    int checkIndex = rows.getColumnCount() - 1;
-    checkValid(
-        IntStream.range(0, rows.getRowCount()).noneMatch(rows.getColumn(checkIndex)::getBoolean),
-        "UPDATE cannot lower a row's sequence column");
-    return rows.selectColumns(IntStream.range(0, checkIndex).boxed().toList());
+    return rows.selectColumns(IntStream.range(0, request.columns().size()).boxed().toList());
   }
 
   private static TableReference.NamedTable createSource(

@@ -30,33 +30,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "LEADS-9: error 1213 reports a rollback, but earlier writes stay stored",
-      withExceptions = KnownIssueError.class)
-  void reportsNoRollbackAfterStoredWrite() {
-    database.executeSql(
-        "CREATE TABLE orders (k INT, customer INT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET,
-        "INSERT INTO orders VALUES (1, 7, 0)");
-    long transactionId =
-        database.loadRows(
-            "orders", "1,1", "two_phase_commit:true", "partial_columns:true", "columns:k,status");
-    String outcome =
-        database
-            .trySql(
-                "SET autocommit = 0",
-                "INSERT INTO t VALUES (1, 'a')",
-                "DELETE FROM orders WHERE k = 1")
-            .toString();
-    database.commitLoad(transactionId);
-
-    assertCorrectBehavior(
-        () ->
-            assertThat(database.executeSql("SELECT k FROM t"))
-                .as(outcome)
-                .hasSize(outcome.contains("ERROR 1213") ? 0 : 1));
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "CLIENTS-23: merge_type MERGE stores a row with the delete marker as an upsert",
       withExceptions = KnownIssueError.class)
   void appliesOrRejectsDeleteMarkerBesideDeleteCondition() {
@@ -67,17 +40,6 @@ class ClientKnownIssuesTest {
         "format:json",
         "merge_type:MERGE",
         "delete:k=9");
-
-    assertOnlyRows("SELECT * FROM t", "1|booked");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "CLIENTS-2: a JSON load with the key of a renamed column succeeds and stores NULL",
-      withExceptions = KnownIssueError.class)
-  void readsOrRefusesKeyOfRenamedColumn() {
-    database.executeSql("ALTER TABLE t RENAME COLUMN v status");
-    database.sendLoad("t", "{\"k\": 1, \"v\": \"booked\"}", "format:json");
 
     assertOnlyRows("SELECT * FROM t", "1|booked");
   }

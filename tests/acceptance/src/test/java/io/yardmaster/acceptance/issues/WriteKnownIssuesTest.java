@@ -23,28 +23,6 @@ class WriteKnownIssuesTest {
           + ONE_BUCKET;
   private static final String CREATE_ORDERS =
       "CREATE TABLE orders (k INT, customer INT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET;
-  private static final String CREATE_TOTALS =
-      "CREATE TABLE totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET;
-
-  /** Two of these rows exceed the range of BIGINT. */
-  private static final String LARGE_AMOUNT_ROW = "1,6000000000000000000\n";
-
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-9: a deletion with an empty sequence field succeeds without effect",
-      withExceptions = KnownIssueError.class)
-  void appliesOrRejectsDeletionWithoutSequence() {
-    IssueDatabase database =
-        IssueDatabase.create(
-            CREATE_ORDERS + " PROPERTIES ('function_column.sequence_col' = 'customer')",
-            "INSERT INTO orders VALUES (1, 5, 0)");
-    String status = database.sendLoad("orders", "1,,", "merge_type:DELETE").path("Status").asText();
-
-    assertCorrectBehavior(
-        () ->
-            assertThat(database.executeSql("SELECT * FROM orders"))
-                .hasSize(status.equals("Success") ? 0 : 1));
-  }
 
   @Test
   @ExpectedToFail(
@@ -83,52 +61,6 @@ class WriteKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "LEADS-4: at level 1, a DELETE during a partial update leaves NULL in NOT NULL",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  void keepsNotNullAcrossDeletionAtLevelOne() {
-    try (TestCluster cluster = startCluster("bootstrap_feature_level", "1")) {
-      assertNoRows(deleteKeyDuringUpdate(cluster), "SELECT * FROM orders WHERE customer IS NULL");
-    }
-  }
-
-  /** Release 0.1.0 stored such NULLs too, so a fix of LEADS-4 does not fix this bug. */
-  @Test
-  @ExpectedToFail(
-      value = "OPERATOR-6: a cached COUNT counts the NULLs that a NOT NULL column stores",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  void omitsStoredNullFromCachedCount() {
-    try (TestCluster cluster = startCluster("bootstrap_feature_level", "1")) {
-      IssueDatabase database = deleteKeyDuringUpdate(cluster);
-      database.executeSql("ALTER SYSTEM SET FEATURE LEVEL 2");
-      assertThat(database.executeSql("SELECT customer FROM orders ORDER BY k"))
-          .containsExactly("null", "7");
-      String query = "SELECT count(customer) FROM orders";
-      database.waitUntilCached(query, 1);
-
-      assertCorrectBehavior(() -> assertThat(database.executeSql(query)).containsExactly("1"));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RB2: at level 1, a stored SUM wraps",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  void keepsSumInRangeAtLevelOne() {
-    try (TestCluster cluster = startCluster("bootstrap_feature_level", "1")) {
-      IssueDatabase database = IssueDatabase.create(cluster.getClient(0), CREATE_TOTALS);
-      long transactionId = database.loadRows("totals", LARGE_AMOUNT_ROW, TWO_PHASE);
-      database.sendLoad("totals", LARGE_AMOUNT_ROW);
-      database.commitLoad(transactionId);
-
-      assertNoRows(database, "SELECT * FROM totals WHERE amount < 0");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "RE5: at level 1, a retry across a table swap is told to use another label",
       withExceptions = KnownIssueError.class)
   @Tag("long")
@@ -151,48 +83,11 @@ class WriteKnownIssuesTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "RE7: with a full recycle bin, a failed CREATE TABLE AS SELECT keeps its table",
-      withExceptions = KnownIssueError.class)
-  @Tag("long")
-  void dropsTableOfFailedStatementDespiteFullRecycleBin() {
-    try (TestCluster cluster = startCluster("max_replicas_per_node", "1000")) {
-      IssueDatabase database =
-          IssueDatabase.create(
-              cluster.getClient(0),
-              CREATE_SCANS,
-              "INSERT INTO scans VALUES (2)",
-              "CREATE TABLE old (k INT) DISTRIBUTED BY HASH(k) BUCKETS 600",
-              "DROP TABLE old");
-      assertThat(
-              database.isAccepted(
-                  "CREATE TABLE copy AS SELECT k * 9223372036854775807 AS k FROM scans"))
-          .isFalse();
-
-      assertNoRows(database, "SHOW TABLES LIKE 'copy'");
-    }
-  }
-
   private static TestCluster startCluster(String settingName, String value) {
     return TestCluster.builder()
         .setCoordinatorCount(1)
         .setNodeCount(3)
         .putCoordinatorSetting(settingName, value)
         .start();
-  }
-
-  private static IssueDatabase deleteKeyDuringUpdate(TestCluster cluster) {
-    IssueDatabase database =
-        IssueDatabase.create(
-            cluster.getClient(0), CREATE_ORDERS, "INSERT INTO orders VALUES (1, 7, 0), (2, 7, 0)");
-    long transactionId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
-    database.trySql("DELETE FROM orders WHERE k = 1");
-    database.commitLoad(transactionId);
-    return database;
-  }
-
-  private static void assertNoRows(IssueDatabase database, String query) {
-    assertCorrectBehavior(() -> assertThat(database.executeSql(query)).isEmpty());
   }
 }

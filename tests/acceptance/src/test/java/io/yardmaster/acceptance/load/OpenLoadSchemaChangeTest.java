@@ -60,6 +60,21 @@ class OpenLoadSchemaChangeTest {
     assertRetryable(sendLoad(OLD_ROW, OLD_ROW, "RENAME COLUMN v weight", "ADD COLUMN v INT"));
   }
 
+  @Test
+  void laterLoadReadsFormerNameUnlessRowHasCurrentOne() {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    database.executeSql("ALTER TABLE $db.t RENAME COLUMN v mass");
+    database.executeSql("ALTER TABLE $db.t RENAME COLUMN mass weight");
+    String rows = OLD_ROW + "{\"k\":2,\"v\":0,\"weight\":2}\n{\"k\":3,\"weight\":3,\"Mass\":0}";
+
+    assertRows(database.sendLoad("t", rows, "format:json"), "[1, 1]", "[2, 2]", "[3, 3]");
+
+    database.executeSql("ALTER TABLE $db.t ADD COLUMN v INT");
+    database.executeSql("ALTER TABLE $db.t DROP COLUMN v");
+    assertRows(database.sendLoad("t", OLD_ROW, "format:json"), "[1, NULL]", "[2, 2]", "[3, 3]");
+  }
+
   private JsonNode sendLoad(String head, String tail, String... changes) throws IOException {
     database.executeSql(
         "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");

@@ -1,0 +1,61 @@
+package io.yardmaster.master.transaction;
+
+import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.proto.AbortCause;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Why the master journals an abort instead of a commit. The record has no cause, so the master adds
+ * it to the reply, and the writer then acts as if replay had refused the commit.
+ */
+record CommitRefusal(AbortCause cause, String reason, List<LabelStatus> takenLabels) {
+  static CommitRefusal ofReason(String reason) {
+    return new CommitRefusal(AbortCause.REQUESTED, reason, List.of());
+  }
+
+  static CommitRefusal ofConflict(String reason) {
+    return new CommitRefusal(AbortCause.READ_CONFLICT, reason, List.of());
+  }
+
+  /**
+   * Refuses the loads that another transaction has committed, as after a forward without a reply.
+   * Replay detects them only until their labels are released.
+   */
+  static Optional<CommitRefusal> findRepeatedAttempts(Commit commit, History history) {
+    Table table = history.image().catalog().tables().get(commit.getTableId());
+    if (table == null) {
+      return Optional.empty();
+    }
+    List<LabelStatus> labels =
+        commit.getLabelsList().stream()
+            .flatMap(label -> history.findCommittedAttempt(table.databaseId(), label).stream())
+            .filter(label -> label.getTxnId() != commit.getTxnId())
+            .toList();
+    return labels.stream()
+        .findFirst()
+        .map(
+            first ->
+                new CommitRefusal(
+                    AbortCause.LABEL_TAKEN,
+                    "txnId=%d has committed the load with label=%s"
+                        .formatted(first.getTxnId(), first.getLabel()),
+                    labels));
+  }
+
+  /** Returns the abort's {@code outcome} with this cause, unless an earlier decision prevailed. */
+  Outcome describeOutcome(Outcome outcome) {
+    if (outcome.getTransaction().getState() != TransactionState.ABORTED
+        || cause == AbortCause.REQUESTED) {
+      return outcome;
+    }
+    Outcome.Builder result = outcome.toBuilder().addAllTakenLabels(takenLabels);
+    result.getTransactionBuilder().setAbortCause(cause);
+    return result.build();
+  }
+}

@@ -1,0 +1,28 @@
+package io.yardmaster.metadata;
+
+import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.protocol.Aggregation;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.Literal;
+import io.yardmaster.protocol.TypeKind;
+
+/** The properties of columns that make a write depend on stored rows. */
+public final class Columns {
+  private Columns() {}
+
+  /** Returns whether nodes would store a wrong value if a partial update omits it for a new key. */
+  public static boolean lacksStoredDefault(ColumnDefinition definition) {
+    Column column = definition.getColumn();
+    return definition.getDefaultCurrentTimestamp()
+        || (!column.getNullable()
+            && column.getDefaultValue().getValueCase() == Literal.ValueCase.VALUE_NOT_SET);
+  }
+
+  /** Returns whether it is an integer or decimal SUM column, which nodes let wrap (R4). */
+  public static boolean isExactSum(Column column) {
+    TypeKind kind = column.getType().getKind();
+    return column.getAggregation() == Aggregation.SUM
+        && kind != TypeKind.FLOAT
+        && kind != TypeKind.DOUBLE;
+  }
+}

@@ -1,0 +1,117 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.testing.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** A write that is confirmed has its effect, and one that is refused says what remains. */
+class WriteOutcomeTest {
+  private static final String TWO_PHASE = "two_phase_commit:true";
+  private static final String[] PRECOMMITTED_UPDATE = {
+    TWO_PHASE, "partial_columns:true", "columns:k,status"
+  };
+  private static final String CREATE_ORDERS =
+      "CREATE TABLE orders (k INT, version BIGINT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET;
+  private static final String WITH_SEQUENCE =
+      " PROPERTIES ('function_column.sequence_col' = 'version')";
+
+  /** Two of these rows exceed the range of BIGINT. */
+  private static final String LARGE_AMOUNT_ROW = "1,6000000000000000000\n";
+
+  @Test
+  void rejectsDeletionWithoutSequenceValue() {
+    IssueDatabase database =
+        IssueDatabase.create(CREATE_ORDERS + WITH_SEQUENCE, "INSERT INTO orders VALUES (1, 5, 0)");
+
+    assertThat(database.sendLoad("orders", "1,,", "merge_type:DELETE").path("Message").asText())
+        .contains("column version is NOT NULL");
+    database.loadRows("orders", "1,5,", "merge_type:DELETE");
+    assertThat(database.executeSql("SELECT * FROM orders")).isEmpty();
+  }
+
+  @Test
+  void comparesSequenceValueAfterItsConversion() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            CREATE_ORDERS + WITH_SEQUENCE, "INSERT INTO orders VALUES (1, 1700000000000000100, 0)");
+
+    assertThat(database.trySql("UPDATE orders SET version = version + 1e0, status = 1").toString())
+        .contains("cannot lower");
+    assertThat(
+            database.executeSql(
+                "UPDATE orders SET version = version + 1, status = 2", "SELECT * FROM orders"))
+        .containsExactly("1|1700000000000000101|2");
+  }
+
+  @Test
+  void conflictReportsNoRollbackAfterStoredWrite() {
+    IssueDatabase database =
+        IssueDatabase.create(CREATE_ORDERS, "INSERT INTO orders VALUES (1, 7, 0)");
+    long txnId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
+    String deletion = "DELETE FROM orders WHERE k = 1";
+
+    String firstError = database.trySql("SET autocommit = 0", deletion).toString();
+    String laterError =
+        database
+            .trySql("SET autocommit = 0", "INSERT INTO orders VALUES (2, 7, 0)", deletion)
+            .toString();
+    database.commitLoad(txnId);
+
+    assertThat(firstError).contains("ERROR 1213");
+    assertThat(laterError).contains("ERROR 1105", "repeat only this one");
+  }
+
+  @Test
+  void httpStatementReportsLabelAndStatus() {
+    assertThat(
+            IssueDatabase.create(CREATE_ORDERS)
+                .sendHttpQuery("INSERT INTO orders WITH LABEL first VALUES (1, 7, 0)"))
+        .contains("'label':'first', 'status':'VISIBLE'");
+  }
+
+  @Test
+  void failedCreateTableAsSelectNeedsNoRecycleBin() {
+    IssueDatabase database =
+        IssueDatabase.create(CREATE_ORDERS, "INSERT INTO orders VALUES (2, 7, 0)");
+
+    assertThat(
+            database.isAccepted(
+                "CREATE TABLE copy AS SELECT k * 9223372036854775807 AS k FROM orders"))
+        .isFalse();
+
+    assertThat(database.executeSql("SHOW TABLES LIKE 'copy'")).isEmpty();
+    assertThat(database.isAccepted("RECOVER TABLE copy")).isFalse();
+  }
+
+  @Test
+  void levelOneKeepsColumnsNotNullAndSumsInRange() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(3)
+            .putCoordinatorSetting("bootstrap_feature_level", "1")
+            .start()) {
+      IssueDatabase database =
+          IssueDatabase.create(
+              cluster.getClient(0),
+              CREATE_ORDERS,
+              "INSERT INTO orders VALUES (1, 7, 0)",
+              "CREATE TABLE totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET);
+      long updateId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
+      database.trySql("DELETE FROM orders WHERE k = 1");
+      database.commitLoad(updateId);
+      long firstSumId = database.loadRows("totals", LARGE_AMOUNT_ROW, TWO_PHASE);
+      database.sendLoad("totals", LARGE_AMOUNT_ROW);
+      database.commitLoad(firstSumId);
+      long secondSumId = database.loadRows("totals", "1,2000000000000000000", TWO_PHASE);
+      database.sendLoad("totals", "1,2000000000000000000");
+      database.loadRows("totals", "1,1");
+      database.commitLoad(secondSumId);
+
+      assertThat(database.executeSql("SELECT * FROM orders UNION ALL SELECT *, 0 FROM totals"))
+          .containsExactlyInAnyOrder("1|7|1", "1|8000000000000000001|0");
+    }
+  }
+}
