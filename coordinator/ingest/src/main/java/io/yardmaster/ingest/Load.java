@@ -1,5 +1,7 @@
 package io.yardmaster.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
@@ -31,6 +33,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 public final class Load implements AutoCloseable {
 
   private static final int WIDENED_SLICE_ROW_COUNT = 64;
+
+  /** The runs beyond one for each tablet, from which a load is sorted. They take a few MiB. */
+  private static final int MAX_EXCESS_RUN_COUNT = 32_768;
+
+  private static final int MAX_PARTITION_COUNT_OF_SORTED_CHUNK = 2;
 
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
@@ -69,6 +77,8 @@ public final class Load implements AutoCloseable {
   private long removedRowCount;
   private long streamedRowCount;
   private long tabletCount;
+  private long runCount;
+  private @Nullable DeferredRows deferredRows;
   private @Nullable CheckedStream stream;
   private long prepareNanos;
   private boolean hasConcurrentArrivals;
@@ -141,16 +151,22 @@ public final class Load implements AutoCloseable {
   public void appendRows(Batch rows) {
     int sliceRowCount = getMaxBatchRowCount();
     for (int start = 0; start < rows.getRowCount(); start += sliceRowCount) {
-      Batch slice = rows.slice(start, Math.min(rows.getRowCount(), start + sliceRowCount));
-      long firstRowNumber = converter.getRowCount() + 1;
-      RowSelection selection =
-          new RowSelection(
-              (row, reason) -> {
-                throw new YardmasterException(
-                    ErrorCode.INVALID_DATA, "Row %d: %s".formatted(firstRowNumber + row, reason));
-              });
-      appendConvertedRows(convertRows(slice, selection), selection);
+      // Rows can share one long string, which their conversion copies for each.
+      forEachSlice(
+          rows.slice(start, Math.min(rows.getRowCount(), start + sliceRowCount)),
+          this::appendSlice);
     }
+  }
+
+  private void appendSlice(Batch slice) {
+    long firstRowNumber = converter.getRowCount() + 1;
+    RowSelection selection =
+        new RowSelection(
+            (row, reason) -> {
+              throw new YardmasterException(
+                  ErrorCode.INVALID_DATA, "Row %d: %s".formatted(firstRowNumber + row, reason));
+            });
+    appendConvertedRows(convertRows(slice, selection), selection);
   }
 
   /** Returns the account to which the caller adds what it holds for reading the input. */
@@ -223,6 +239,10 @@ public final class Load implements AutoCloseable {
 
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
+    if (deferredRows != null) {
+      deferredRows.appendChunk(buffer.takeRows());
+      writeDeferredRows();
+    }
     PartitionedRows rows = buffer.takeRows();
     RowAccounting.checkRowCounts(
         converter.getRowCount(), streamedRowCount + rows.getRowCount(), removedRowCount);
@@ -255,6 +275,9 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     deletedKeys.ifPresent(DeletedKeys::close);
+    if (deferredRows != null) {
+      deferredRows.close();
+    }
     if (!ended) {
       ended = true;
       if (stream != null) {
@@ -271,29 +294,86 @@ public final class Load implements AutoCloseable {
         .whenComplete(endListener::handleEnd);
   }
 
-  private void bufferRows(long partitionId, Batch rows) {
+  /** Passes {@code rows} on in order, in slices of one row or at most the smallest chunk. */
+  private static void forEachSlice(Batch rows, Consumer<Batch> consumer) {
     int rowCount = rows.getRowCount();
     if (rowCount > 1 && BatchCodec.getEncodedSize(rows) > LoadMemory.MIN_CHUNK_BYTES) {
-      bufferRows(partitionId, rows.slice(0, rowCount / 2));
-      bufferRows(partitionId, rows.slice(rowCount / 2, rowCount));
+      forEachSlice(rows.slice(0, rowCount / 2), consumer);
+      forEachSlice(rows.slice(rowCount / 2, rowCount), consumer);
+    } else {
+      consumer.accept(rows);
+    }
+  }
+
+  private void bufferRows(long partitionId, Batch rows) {
+    forEachSlice(rows, slice -> bufferSlice(partitionId, slice));
+  }
+
+  /** Writes the buffered rows, or defers them if they would leave too many runs on the nodes. */
+  private void finishChunk() {
+    PartitionedRows chunk = buffer.takeRows();
+    // Once rows are deferred, all later ones must follow them.
+    if (deferredRows == null
+        && chunk.batches().size() > MAX_PARTITION_COUNT_OF_SORTED_CHUNK
+        && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
+      deferredRows = new DeferredRows(memory.createSpillFile(), converter.getSchema().getTypes());
+    }
+    if (deferredRows == null) {
+      writeChunk(chunk);
       return;
     }
-    if (memory.isChunkFull() && !memory.tryGrowChunk()) {
-      if (stream == null) {
-        stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
+    deferredRows.appendChunk(chunk);
+    memory.setIndexBytes(deferredRows.getHeapBytes());
+    if (deferredRows.isFull()) {
+      writeDeferredRows();
+    }
+  }
+
+  private void writeDeferredRows() {
+    try (DeferredRows rows = requireNonNull(deferredRows)) {
+      deferredRows = null;
+      rows.readRows(
+          (partitionId, batch) ->
+              forEachSlice(
+                  batch,
+                  slice -> {
+                    buffer.appendRows(partitionId, slice);
+                    if (buffer.getByteCount() >= memory.getChunkBytes()) {
+                      writeChunk(buffer.takeRows());
+                    }
+                  }));
+      if (buffer.getByteCount() > 0) {
+        writeChunk(buffer.takeRows());
       }
-      PartitionedRows chunk = buffer.takeRows();
-      stream.writeRows(chunk, this::createDeadline);
-      streamedRowCount += chunk.getRowCount();
+    }
+  }
+
+  private void writeChunk(PartitionedRows chunk) {
+    if (stream == null) {
+      stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
+    }
+    stream.writeRows(chunk, this::createDeadline);
+    streamedRowCount += chunk.getRowCount();
+    chunk
+        .batches()
+        .forEach((id, rows) -> runCount += Math.min(rows.getRowCount(), getBucketCount(id)));
+  }
+
+  private int getBucketCount(long partitionId) {
+    return PartitionGuard.getLivePartition(context.getImage(), partitionId)
+        .layout()
+        .getBucketCount();
+  }
+
+  private void bufferSlice(long partitionId, Batch rows) {
+    if (memory.isChunkFull() && !memory.tryGrowChunk()) {
+      finishChunk();
     }
     buffer.appendRows(partitionId, rows);
     memory.setBufferBytes(buffer.getByteCount());
     if (partitionIds.add(partitionId)) {
       lookup.awaitSumBound(converter.getSchema(), partitionId, this::createDeadline);
-      tabletCount +=
-          PartitionGuard.getLivePartition(context.getImage(), partitionId)
-              .layout()
-              .getBucketCount();
+      tabletCount += getBucketCount(partitionId);
     }
     if (stream != null
         || buffer.getByteCount() > LoadMemory.DEFAULT_CHUNK_BYTES

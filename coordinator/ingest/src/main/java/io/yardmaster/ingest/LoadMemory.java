@@ -5,6 +5,8 @@ import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.FairShare;
 import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
+import io.yardmaster.admission.SpillFile;
+import io.yardmaster.admission.SpillSpace;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.TextRow;
@@ -54,6 +56,7 @@ public final class LoadMemory {
   /** Divides {@link MemoryShare#LOADS} fairly between tables and between users. Thread-safe. */
   static final class Factory {
     private final Budget budget;
+    private final SpillSpace spillSpace;
 
     // A table stops before its user does, so that the user's other tables still get memory.
     private final FairShare<Long> tables =
@@ -62,6 +65,7 @@ public final class LoadMemory {
 
     Factory(Admission admission) {
       budget = admission.getMemory(MemoryShare.LOADS);
+      spillSpace = admission.getSpillSpace();
     }
 
     long getReservedBytes() {
@@ -69,21 +73,25 @@ public final class LoadMemory {
     }
 
     LoadMemory createMemory(long tableId, String user, int columnCount) {
-      return new LoadMemory(budget, columnCount, tables.getOwner(tableId), users.getOwner(user));
+      return new LoadMemory(
+          budget, spillSpace, columnCount, tables.getOwner(tableId), users.getOwner(user));
     }
 
     /** The coordinator that has forwarded the rows has applied their user's fair share. */
     LoadMemory reserveForwardedRows(long tableId, long rowBytes) {
-      LoadMemory memory = new LoadMemory(budget, /* columnCount= */ 0, tables.getOwner(tableId));
+      LoadMemory memory =
+          new LoadMemory(budget, spillSpace, /* columnCount= */ 0, tables.getOwner(tableId));
       memory.growTo(estimateGroupedBytes(rowBytes));
       return memory;
     }
   }
 
   private final Budget budget;
+  private final SpillSpace spillSpace;
   private final Reservation reservation;
   private final int columnCount;
   private long decoderBytes;
+  private long indexBytes;
   private long textBytes;
   private long rowBytes;
 
@@ -92,7 +100,9 @@ public final class LoadMemory {
   private boolean reservesInAdvance = true;
   private long chunkBytes = MIN_CHUNK_BYTES;
 
-  private LoadMemory(Budget budget, int columnCount, FairShare.Owner... owners) {
+  private LoadMemory(
+      Budget budget, SpillSpace spillSpace, int columnCount, FairShare.Owner... owners) {
+    this.spillSpace = spillSpace;
     this.budget = budget;
     this.reservation = new Reservation(budget, owners);
     this.columnCount = columnCount;
@@ -140,6 +150,20 @@ public final class LoadMemory {
     reserveHeldBytes();
   }
 
+  SpillFile createSpillFile() {
+    return spillSpace.new QueryFiles().createFile();
+  }
+
+  /** Sets the memory for the index of {@link DeferredRows}. */
+  void setIndexBytes(long indexBytes) {
+    this.indexBytes = indexBytes;
+    reserveHeldBytes();
+  }
+
+  long getChunkBytes() {
+    return chunkBytes;
+  }
+
   /** Returns whether the buffered rows are at least a chunk. */
   boolean isChunkFull() {
     return rowBytes >= chunkBytes;
@@ -166,6 +190,7 @@ public final class LoadMemory {
   /** Keeps only what the commit needs. */
   void finishInput() {
     decoderBytes = 0;
+    indexBytes = 0;
     textBytes = 0;
     reservation.shrinkTo(estimateTotalBytes());
   }
@@ -207,6 +232,7 @@ public final class LoadMemory {
     long encodedColumnCount = Math.min(columnCount * tabletCount, rowBytes / Long.BYTES);
     return estimateGroupedBytes(rowBytes)
         + decoderBytes
+        + indexBytes
         + TEXT_COPY_COUNT * textBytes
         + BYTES_PER_TABLET * tabletCount
         + BYTES_PER_ENCODED_COLUMN * encodedColumnCount;

@@ -4,7 +4,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The values of the header {@code compress_type}. */
 public enum Compression {
@@ -38,12 +37,7 @@ public enum Compression {
     input.reset();
     return switch (this) {
       case PLAIN -> input;
-      // The JDK's GZIPInputStream would take a damaged later member for the end of the input.
-      case GZ ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(input)
-              .setDecompressConcatenated(true)
-              .get();
+      case GZ -> GzipDecoder.decompressStream(input);
       case BZ2 -> new BZip2CompressorInputStream(input, /* decompressConcatenated= */ true);
       case LZ4 -> new ConcatenatedLz4InputStream(input);
       case DEFLATE -> new ConcatenatedZlibInputStream(input);

@@ -50,7 +50,9 @@ final class CsvRowReader {
     lines = new LineReader(input, format.lineDelimiter());
     Quoting quoting = format.quoting();
     quotedParser =
-        quoting == null ? null : new QuotedRecordParser(format.columnSeparator(), quoting);
+        quoting == null
+            ? null
+            : new QuotedRecordParser(format.columnSeparator(), quoting, fields.getCount());
     row = new TextRow(fields.getCount());
     fieldIndexes = new int[fields.getCount()];
     Arrays.setAll(fieldIndexes, index -> index);

@@ -1,5 +1,7 @@
 package io.yardmaster.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,16 +15,22 @@ import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.util.List;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows in one JSON body. It streams, so an outer array can have any size. */
 final class JsonRowReader {
+  /**
+   * A table of canonical keys would retain every key of every load. Without one, Jackson parses
+   * only characters, and would silently replace malformed bytes.
+   */
   static final JsonFactory FACTORY =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxStringLength(TextRow.MAX_BYTES)
@@ -39,7 +47,7 @@ final class JsonRowReader {
   private long currentLineNumber;
 
   /** The current line, until all of it is known to be valid JSON. */
-  private @Nullable Text uncheckedLine;
+  private @Nullable String uncheckedLine;
 
   JsonRowReader(Json format, InputFields fields, RowConsumer consumer) {
     if (!format.paths().isEmpty() && format.paths().size() != fields.getCount()) {
@@ -63,8 +71,12 @@ final class JsonRowReader {
       readLines(new LineReader(input, lineDelimiter));
       return;
     }
+    // NUL is invalid anywhere in JSON, so a malformed byte becomes a syntax error with its line.
+    CharsetDecoder decoder =
+        UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
     try (JsonParser parser =
-        FACTORY.createParser(BOMInputStream.builder().setInputStream(input).get())) {
+        FACTORY.createParser(
+            new InputStreamReader(BOMInputStream.builder().setInputStream(input).get(), decoder))) {
       try {
         readDocuments(parser);
       } catch (JsonProcessingException e) {
@@ -76,8 +88,8 @@ final class JsonRowReader {
   private void readLines(LineReader lines) throws IOException {
     for (Text line = lines.readLine(); line != null; line = lines.readLine()) {
       currentLineNumber = lines.getLineNumber();
-      uncheckedLine = line;
-      try (JsonParser parser = line.createParser(FACTORY)) {
+      uncheckedLine = line.toString();
+      try (JsonParser parser = FACTORY.createParser(uncheckedLine)) {
         lines.checkEncoding();
         readDocuments(parser);
       } catch (InvalidRowException e) {
@@ -162,11 +174,11 @@ final class JsonRowReader {
    * The usual line ends with that row, and is parsed only once.
    */
   private void checkRestOfLine(JsonParser parser) throws IOException {
-    Text line = uncheckedLine;
+    String line = uncheckedLine;
     if (line != null
         && (!parser.getParsingContext().inRoot()
-            || parser.currentLocation().getByteOffset() != line.getLength())) {
-      try (JsonParser lookAhead = line.createParser(FACTORY)) {
+            || parser.currentLocation().getCharOffset() != line.length())) {
+      try (JsonParser lookAhead = FACTORY.createParser(line)) {
         while (lookAhead.nextToken() != null) {
           lookAhead.skipChildren();
         }
@@ -185,7 +197,10 @@ final class JsonRowReader {
 
   /** Leaves out Jackson's advice on its own options, which a client cannot set. */
   private static String describeError(JsonProcessingException error) {
-    return error.getOriginalMessage().replaceFirst("(: enable `| \\(not recognized as one).*", "");
+    String message = error.getOriginalMessage();
+    return message.contains("code 0)")
+        ? "the text is not valid UTF-8, or has an unescaped NUL"
+        : message.replaceFirst("(: enable `| \\(not recognized as one).*", "");
   }
 
   private static YardmasterException createSyntaxError(long line, JsonProcessingException cause) {

@@ -25,12 +25,15 @@ final class QuotedRecordParser {
   private record Mask(String character, String source, String value) {}
 
   private final Quoting quoting;
+  private final int maxFieldCount;
   private final Text quote;
   private final CsvReader.CsvReaderBuilder reader;
   private final List<String> maskedSequences = new ArrayList<>(List.of("\r", "\n"));
   private final @Nullable String doubledEscape;
 
-  QuotedRecordParser(String columnSeparator, Quoting quoting) {
+  /** The fields after the first {@code maxFieldCount} are only counted, as null. */
+  QuotedRecordParser(String columnSeparator, Quoting quoting, int maxFieldCount) {
+    this.maxFieldCount = maxFieldCount;
     this.quoting = quoting;
     quote = Text.of(String.valueOf(quoting.enclose()));
     reader = CsvReader.builder().fieldSeparator(columnSeparator).quoteCharacter(quoting.enclose());
@@ -59,20 +62,24 @@ final class QuotedRecordParser {
     for (Mask mask : masks) {
       masked = masked.replace(mask.source(), mask.character());
     }
+    Collector collector = new Collector(maxFieldCount);
     List<Field> fields;
     try {
       // This is the only unmasked LF, so a field that contains it has an unclosed quote.
-      fields = reader.allowUnclosedQuote(true).ofSingleCsvRecord(new Collector(), masked + "\n");
+      fields = reader.allowUnclosedQuote(true).ofSingleCsvRecord(collector, masked + "\n");
     } catch (CsvParseException e) {
       throw new InvalidRowException(
           "a closing quote is followed by more text; check the headers column_separator and"
               + " enclose, and set escape:none if a backslash before a quote is data");
     }
-    if (fields.getLast().text().endsWith("\n")) {
+    if (collector.endsWithLineFeed) {
       return false;
     }
     for (Field field : fields) {
       values.add(restoreField(field, masks));
+    }
+    for (int index = 0; index < collector.excessFieldCount; index++) {
+      values.add(null);
     }
     return true;
   }
@@ -114,10 +121,22 @@ final class QuotedRecordParser {
 
   private static final class Collector extends AbstractBaseCsvCallbackHandler<List<Field>> {
     private final List<Field> fields = new ArrayList<>();
+    private final int maxFieldCount;
+    int excessFieldCount;
+    boolean endsWithLineFeed;
+
+    Collector(int maxFieldCount) {
+      this.maxFieldCount = maxFieldCount;
+    }
 
     @Override
     protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
-      fields.add(new Field(new String(buffer, offset, length), quoted));
+      endsWithLineFeed = length > 0 && buffer[offset + length - 1] == '\n';
+      if (fields.size() < maxFieldCount) {
+        fields.add(new Field(new String(buffer, offset, length), quoted));
+      } else {
+        excessFieldCount++;
+      }
     }
 
     @Override

@@ -2,11 +2,8 @@ package io.yardmaster.ingest.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.base.Utf8;
 import io.yardmaster.engine.vector.VectorBuilder;
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -72,10 +69,6 @@ public final class Text {
 
   boolean isWellFormed() {
     return Utf8.isWellFormed(bytes, offset, length);
-  }
-
-  JsonParser createParser(JsonFactory factory) throws IOException {
-    return factory.createParser(bytes, offset, length);
   }
 
   @Override

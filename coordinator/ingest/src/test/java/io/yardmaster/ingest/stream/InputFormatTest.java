@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -190,6 +193,39 @@ class InputFormatTest {
     for (int length = 2; length < frame.length(); length += 2) {
       String body = frame + frame.substring(0, length);
       assertThatThrownBy(() -> readLz4(body), "body=%s", body).isInstanceOf(IOException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void limitsTheHeaderOfEachGzipMember(int earlierMemberCount) throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (int member = 0; member < earlierMemberCount; member++) {
+      writeGzipMember(body, 60_000);
+    }
+    assertThat(readRows("compress_type:gz", body.toByteArray()))
+        .hasSize(Math.max(0, 4 * earlierMemberCount - 1));
+
+    writeGzipMember(body, 100_000);
+
+    assertThatThrownBy(() -> readRows("compress_type:gz", body.toByteArray()))
+        .hasMessageContaining("maxHeaderBytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"id\":\"\u00E9\"}", "{\"\u00E9\":1}", "{\"other\":[\"\u00E9\"]}"})
+  void namesTheLineOfMalformedUtf8InJson(String document) {
+    byte[] body = ("{\"id\":1}\n" + document).getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> readRows(JSON, body))
+        .hasMessageContainingAll("Line 2", "not valid UTF-8");
+  }
+
+  private static void writeGzipMember(OutputStream body, int nameLength) throws IOException {
+    GzipParameters parameters = new GzipParameters();
+    parameters.setFileName("n".repeat(nameLength));
+    try (OutputStream member = new GzipCompressorOutputStream(body, parameters)) {
+      member.write("1\ta\n".getBytes(UTF_8));
     }
   }
 

@@ -17,6 +17,7 @@ import io.yardmaster.engine.operator.UnionAllOperator;
 import io.yardmaster.engine.operator.ValuesOperator;
 import io.yardmaster.engine.plan.OperatorFactory;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.planner.expression.ExpressionGuards;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
@@ -67,7 +68,10 @@ public final class LocalOperatorFactory {
               inputs.getFirst(),
               compiler.compileFilter(filter.predicate(), inputs.getFirst().getTypes()));
       case LogicalPlan.Project project ->
-          new ProjectOperator(inputs.getFirst(), project.expressions(), compiler);
+          new ProjectOperator(
+              inputs.getFirst(),
+              ExpressionGuards.guardRepeatedStrings(project.expressions()),
+              compiler);
       case LogicalPlan.Explode explode ->
           new ExplodeOperator(explode, inputs.getFirst(), context.cancellationCheck());
       case LogicalPlan.Sort sort -> createSort(sort, inputs.getFirst(), memory);

@@ -1,7 +1,7 @@
 package io.yardmaster.query.plan;
 
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCodec;
+import io.yardmaster.planner.expression.ExpressionGuards;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
@@ -20,7 +20,7 @@ public final class PlanNodes {
       case LogicalPlan.Filter filter ->
           node.setFilter(
               PlanNode.Filter.newBuilder()
-                  .setPredicate(ExpressionCodec.encode(filter.predicate())));
+                  .setPredicate(ExpressionGuards.encodeForNode(filter.predicate())));
       case LogicalPlan.Project project -> node.setProject(encodeProject(project.expressions()));
       case LogicalPlan.Aggregate aggregate -> node.setAggregate(encodeAggregate(aggregate));
       case LogicalPlan.Join join -> node.setJoin(encodeJoin(join));
@@ -39,15 +39,15 @@ public final class PlanNodes {
   public static PlanNode.Scan.Builder encodeScan(List<Column> columns, List<Expr> conjuncts) {
     PlanNode.Scan.Builder scan = PlanNode.Scan.newBuilder().addAllColumns(columns);
     if (!conjuncts.isEmpty()) {
-      scan.setPredicate(ExpressionCodec.encode(Expressions.createConjunction(conjuncts)));
+      scan.setPredicate(ExpressionGuards.encodeForNode(Expressions.createConjunction(conjuncts)));
     }
     return scan;
   }
 
   public static PlanNode.Project encodeProject(List<Expr> expressions) {
     PlanNode.Project.Builder project = PlanNode.Project.newBuilder();
-    for (Expr expression : expressions) {
-      project.addExpressions(ExpressionCodec.encode(expression));
+    for (Expr expression : ExpressionGuards.guardRepeatedStrings(expressions)) {
+      project.addExpressions(ExpressionGuards.encodeForNode(expression));
     }
     return project.build();
   }
@@ -56,7 +56,7 @@ public final class PlanNodes {
     PlanNode.Join.Builder encoded =
         PlanNode.Join.newBuilder().setKind(join.kind()).addAllKeys(join.keys());
     if (join.residual() != null) {
-      encoded.setResidual(ExpressionCodec.encode(join.residual()));
+      encoded.setResidual(ExpressionGuards.encodeForNode(join.residual()));
     }
     return encoded.build();
   }

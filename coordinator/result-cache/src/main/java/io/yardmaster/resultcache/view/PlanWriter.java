@@ -1,7 +1,7 @@
 package io.yardmaster.resultcache.view;
 
 import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCodec;
+import io.yardmaster.planner.expression.ExpressionGuards;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.Expression;
@@ -36,7 +36,8 @@ final class PlanWriter {
 
   void addProject(List<Expr> expressions) {
     PlanNode.Project.Builder project = PlanNode.Project.newBuilder();
-    expressions.forEach(expression -> project.addExpressions(ExpressionCodec.encode(expression)));
+    ExpressionGuards.guardRepeatedStrings(expressions)
+        .forEach(expression -> project.addExpressions(ExpressionGuards.encodeForNode(expression)));
     nodes.add(createNode().setProject(project).build());
   }
 
@@ -81,6 +82,6 @@ final class PlanWriter {
   }
 
   private static Expression encodeConjuncts(List<Expr> conjuncts) {
-    return ExpressionCodec.encode(Expressions.createConjunction(conjuncts));
+    return ExpressionGuards.encodeForNode(Expressions.createConjunction(conjuncts));
   }
 }

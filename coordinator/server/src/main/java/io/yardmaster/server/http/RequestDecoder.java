@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 
 /**
@@ -20,6 +21,11 @@ import io.netty.util.AsciiString;
 final class RequestDecoder extends HttpRequestDecoder {
   private static final String MASKED_CHARACTERS = "\u000B\f\u001C\u001D\u001E\u001F";
   private static final int FIRST_MASK = 0xF5;
+
+  /** Each takes about 150 bytes of heap, however short it is. */
+  private static final int MAX_HEADER_COUNT = 200;
+
+  private int headerCount;
 
   RequestDecoder(int maxHeaderBytes) {
     super(
@@ -40,9 +46,19 @@ final class RequestDecoder extends HttpRequestDecoder {
     return new String(bytes, UTF_8);
   }
 
+  @Override
+  protected HttpMessage createMessage(String[] initialLine) throws Exception {
+    headerCount = 0;
+    return super.createMessage(initialLine);
+  }
+
   /** Netty calls this with its own copy of the header line, before it reads the value. */
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++headerCount > MAX_HEADER_COUNT) {
+      throw new TooLongHttpHeaderException(
+          "The request exceeds maxHeaderCount=" + MAX_HEADER_COUNT);
+    }
     int index = start + length + ":".length();
     while (index < line.length && (line[index] == ' ' || line[index] == '\t')) {
       index++;

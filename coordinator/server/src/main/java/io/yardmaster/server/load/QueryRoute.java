@@ -2,6 +2,7 @@ package io.yardmaster.server.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -48,7 +49,10 @@ record QueryRoute(SessionManager sessions, Admission admission)
   /** The chunks, at up to two bytes a character, the serializer's buffers, and the reply. */
   private static final int COPIES_PER_RESULT = 4;
 
-  private static final ObjectMapper JSON = new ObjectMapper();
+  /** A table of canonical keys would retain those of all requests. */
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
 
   @Override
   public CompletionStage<HttpReply> handleCall(HttpCall call, Identity identity) {

@@ -66,6 +66,16 @@ class HttpServerTest {
   }
 
   @Test
+  void limitsTheHeaderCountOfEachRequest() throws IOException {
+    String request = "GET /health HTTP/1.1\r\n" + "a:\r\n".repeat(200);
+
+    sendText(request + "\r\n" + request + "\r\n" + request + CLOSE);
+
+    assertThat(readUntilClosed())
+        .containsSubsequence("healthy", "healthy", "400 Bad Request", "maxHeaderCount=200");
+  }
+
+  @Test
   void sendsContinueBeforeChunkedBody() throws IOException {
     sendText(PUT + "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n" + CLOSE);
     assertThat(socket.getInputStream().readNBytes(21))

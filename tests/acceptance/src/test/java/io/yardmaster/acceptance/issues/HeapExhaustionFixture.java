@@ -1,7 +1,6 @@
 package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
-import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -49,8 +48,7 @@ abstract class HeapExhaustionFixture {
 
   void assertNoHeapExhaustion(Duration duration) {
     Polling.waitUntil(duration, () -> !listExhaustedMembers().isEmpty());
-    assertCorrectBehavior(
-        () -> assertThat(listExhaustedMembers()).as("members with an OutOfMemoryError").isEmpty());
+    assertThat(listExhaustedMembers()).as("members with an OutOfMemoryError").isEmpty();
   }
 
   private List<Member> listExhaustedMembers() {

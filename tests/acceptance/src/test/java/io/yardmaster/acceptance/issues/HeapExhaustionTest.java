@@ -4,12 +4,15 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.MetricsPage;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -143,5 +146,120 @@ class HeapExhaustionTest extends HeapExhaustionFixture {
                 1, Duration.ofMillis(50), () -> database.sendLoad("reports", rows))) {
       assertNoHeapExhaustion(Duration.ofMinutes(1));
     }
+  }
+
+  @Test
+  void boundsMemoryOfConvertedValues() {
+    startCluster(
+        "CREATE TABLE manifests (k INT, document JSON) DUPLICATE KEY(k)",
+        "CREATE TABLE items LIKE manifests",
+        "INSERT INTO manifests VALUES (1, '[%s]')"
+            .formatted(joinRange(2100, ",", "\"%0282d\""::formatted)));
+
+    assertMembersSurvive(
+        1,
+        () ->
+            database.trySql(
+                "SET insert_timeout = 45",
+                "INSERT INTO items SELECT length(item), document FROM manifests LATERAL VIEW explode_json_array_string(document) e AS item"));
+  }
+
+  @Test
+  void boundsWidthOfResultRow() {
+    startCluster(CREATE_TABLE, "INSERT INTO t VALUES (1, repeat('x', 1000000))");
+
+    assertMembersSurvive(
+        1, () -> database.trySql("SELECT v%s FROM t".formatted(", v".repeat(999))));
+  }
+
+  @Test
+  void keepsNodeAvailableDuringUnsortedLoad() {
+    builder.setNodeCount(1);
+    startClusterWithSmallNodes(
+        "CREATE TABLE scans (day INT, k BIGINT, %s) DUPLICATE KEY(day) PARTITION BY RANGE(day) (FROM (0) TO (365) INTERVAL 1) DISTRIBUTED BY HASH(k) BUCKETS 128 PROPERTIES ('replication_num' = '1')"
+            .formatted(joinRange(8, ",", "v%d INT"::formatted)));
+    String outcome =
+        database
+            .trySql(
+                "SET insert_timeout = 110",
+                "INSERT INTO scans (day, k) SELECT number % 365, number FROM numbers('number' = '3000000')")
+            .toString();
+
+    assertThat(outcome).doesNotContain("Cannot write to a majority");
+  }
+
+  @Test
+  void endsStringSearchWithItsQuery() {
+    startCluster(
+        "CREATE TABLE documents (k INT, body STRING, pattern STRING) DUPLICATE KEY(k)"
+            + ONE_BUCKET);
+    database.loadRows(
+        "documents", "1,%s,%%%sb%%".formatted("a".repeat(1_000_000), "a".repeat(500_000)));
+    database.trySql(
+        "SET query_timeout = 3", "SELECT count(*) FROM documents WHERE body LIKE pattern");
+    Polling.sleep(Duration.ofSeconds(5));
+    Duration startCpuTime = sumNodeCpuTime();
+    Polling.sleep(Duration.ofSeconds(10));
+
+    assertThat(sumNodeCpuTime().minus(startCpuTime)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void boundsMemoryOfGzipHeader() {
+    startCluster(CREATE_TABLE);
+
+    assertMembersSurvive(
+        1,
+        () -> {
+          try (ChunkedRequest load = database.openLoad("t", "compress_type:gz")) {
+            load.sendChunk("\037\213\010\010\0\0\0\0\0\3");
+            Collections.nCopies(800, "a".repeat(1 << 20)).forEach(load::sendChunk);
+          }
+        });
+  }
+
+  @Test
+  void keepsTheOrderOfRowsThatItSortsByPartition() {
+    builder.setNodeCount(1);
+    startCluster(
+        "CREATE TABLE scans (day INT, k BIGINT, v BIGINT) UNIQUE KEY(day, k) PARTITION BY RANGE(day) (FROM (0) TO (50) INTERVAL 1) DISTRIBUTED BY HASH(k) BUCKETS 128 PROPERTIES ('replication_num' = '1')");
+    // Every key is written 20 times, before and after the load starts to sort.
+    String rows = joinRange(2_000_000, "\n", row -> row % 50 + "," + row % 100_000 + "," + row);
+
+    database.loadRows("scans", rows);
+
+    assertThat(database.executeSql("SELECT count(*), sum(v = k + 1900000) FROM scans"))
+        .containsExactly("100000|100000");
+    assertThat(
+            MetricsPage.fetch(database.client(), IssueDatabase.TIMEOUT)
+                .orElseThrow()
+                .sumValues("yardmaster_query_spilled_bytes_total", ""))
+        .isPositive();
+  }
+
+  @Test
+  void boundsMemoryOfJsonKeys() {
+    builder.addCoordinatorJvmOption("-Xmx256m");
+    startCluster(CREATE_TABLE);
+
+    assertMembersSurvive(
+        1,
+        () -> {
+          try (ChunkedRequest load = database.openLoad("t", "format:json")) {
+            for (int row = 0; row < 4_000; row++) {
+              load.sendChunk("{\"k\":1,\"x\":{\"%d%s\":1}}".formatted(row, "y".repeat(49_000)));
+            }
+            var _ = load.finishBody();
+          }
+        });
+    assertThat(database.executeSql("SELECT count(*) FROM t")).containsExactly("4000");
+  }
+
+  @Test
+  void boundsMemoryOfQuotedFields() {
+    startCluster(CREATE_TABLE);
+    String line = "\"a\"" + ",".repeat(4_000_000);
+
+    assertMembersSurvive(4, () -> database.sendLoad("t", line, "enclose:\""));
   }
 }

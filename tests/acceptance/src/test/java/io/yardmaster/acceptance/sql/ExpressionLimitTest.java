@@ -30,6 +30,12 @@ class ExpressionLimitTest {
     try (Connection connection = DATABASE.openConnection(0)) {
       executeSql(connection, "CREATE TABLE t (id INT, s STRING) DISTRIBUTED BY HASH(id) BUCKETS 1");
       executeSql(connection, "INSERT INTO t VALUES " + repeatTerm("(#, 'a#')", 3_000, ","));
+      executeSql(
+          connection,
+          "CREATE TABLE documents (id INT, body STRING, pattern STRING) DISTRIBUTED BY HASH(id) BUCKETS 1");
+      executeSql(
+          connection,
+          "INSERT INTO documents VALUES (1, repeat('a', 1000000), repeat('b', 500000)), (2, repeat('ab', 10000), repeat('ab', 9000)), (3, 'a', NULL)");
     }
   }
 
@@ -56,6 +62,23 @@ class ExpressionLimitTest {
             "SELECT id FROM t WHERE "
                 + repeatTerm("'a' LIKE lpad(s, 1000000 + #, 'x')", 300, " OR ")),
         arguments(
+            "search of one stored value in another",
+            "may exceed maxStepCount",
+            "SELECT count(*) FROM documents WHERE body LIKE pattern"),
+        arguments(
+            "nested searches of stored values",
+            "may exceed maxStepCount",
+            "SELECT locate(pattern, replace(body, pattern, '')) FROM documents"),
+        arguments(
+            "repeated column",
+            "exceed maxByteCount",
+            "SELECT %s FROM documents".formatted(repeatTerm("body", 40, ","))),
+        arguments(
+            "repeated column on the coordinator",
+            "exceed maxByteCount",
+            "SELECT %s FROM (SELECT min(body) s FROM documents WHERE id = 1) m"
+                .formatted(repeatTerm("s", 40, ","))),
+        arguments(
             "quadratic search",
             STEP_LIMIT,
             "SELECT locate(concat(repeat(s, 40000), 'b'), repeat(s, 80000)) FROM t"));
@@ -69,6 +92,19 @@ class ExpressionLimitTest {
       assertThatThrownBy(() -> executeSql(connection, sql))
           .as(description)
           .hasMessageContaining(expectedMessage);
+    }
+  }
+
+  @Test
+  void searchesAndRepeatsStoredStringsWithinTheLimits() throws SQLException {
+    String sql =
+        "SELECT locate(pattern, body), length(replace(body, pattern, '')), body LIKE pattern FROM documents WHERE id > 1 ORDER BY id";
+    try (Connection connection = DATABASE.openConnection(0)) {
+      assertThat(executeSql(connection, sql)).containsExactly("1|2000|0", "NULL|NULL|NULL");
+      assertThat(
+              executeSql(
+                  connection, "SELECT %s FROM t WHERE id = 7".formatted(repeatTerm("s", 40, ","))))
+          .containsExactly(repeatTerm("a7", 40, "|"));
     }
   }
 
