@@ -22,6 +22,16 @@ public interface ClusterHealth {
     return false;
   }
 
+  /** Returns the addresses of the nodes that answer the master, but not this coordinator. */
+  default List<String> getUnreachableNodes() {
+    return List.of();
+  }
+
+  /** Returns whether {@link #getUnreachableNodes} has most of the live nodes. */
+  default boolean isIsolatedFromNodes() {
+    return false;
+  }
+
   /** Returns this coordinator's own part in the journal, such as leader or follower. */
   JournalStatus getJournalStatus();
 
@@ -29,4 +39,7 @@ public interface ClusterHealth {
 
   /** Has the master list {@code message} among its alerts, until the next call or a restart. */
   void raiseAlert(String message);
+
+  /** Like {@link #raiseAlert}, for replicas with different rows. An empty message clears it. */
+  default void setReplicaAlert(String message) {}
 }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tells the master that this coordinator is alive, and keeps the cluster status in its reply. */
 public final class CoordinatorHeartbeat implements ClusterHealth {
@@ -46,9 +48,11 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final BooleanSupplier isServing;
   private final MetadataDigester digester;
   private final EventLoop loop;
+  private final NodeReachability reachability;
   private volatile View view;
   private volatile boolean reachesDeadNodes;
   private volatile String alert = "";
+  private volatile String replicaAlert = "";
   private int probeCount;
 
   public CoordinatorHeartbeat(
@@ -77,10 +81,12 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     view =
         new View(
             ClusterStatus.getDefaultInstance(), LongSet.of(), List.of(ownStatus), loop.nanoTime());
+    reachability = new NodeReachability(metadata, storageClient, this::getStatus, loop);
   }
 
   public void start() {
     loop.execute(this::sendHeartbeat);
+    reachability.start();
   }
 
   @Override
@@ -104,6 +110,16 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   }
 
   @Override
+  public List<String> getUnreachableNodes() {
+    return reachability.getUnreachableAddresses();
+  }
+
+  @Override
+  public boolean isIsolatedFromNodes() {
+    return reachability.isIsolated();
+  }
+
+  @Override
   public JournalStatus getJournalStatus() {
     return journal.getStatus();
   }
@@ -118,20 +134,37 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     alert = message;
   }
 
+  @Override
+  public void setReplicaAlert(String message) {
+    replicaAlert = message;
+  }
+
   private void sendHeartbeat() {
     CoordinatorStatus.Builder request =
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
             .setReachesDeadNodes(reachesDeadNodes)
-            .setServing(isServing.getAsBoolean());
+            .setServing(isServing.getAsBoolean() && !isIsolatedFromNodes());
     if (metadata.getImage().supports(Feature.COORDINATOR_ALERTS)) {
-      request.setAlert(alert);
+      request.setAlert(describeAlerts());
     }
     digester.pollDigest().ifPresent(request::setDigest);
     channel
         .call(MasterMethods.HEARTBEAT, request.build(), TIMEOUT, TIMEOUT)
         .thenAcceptAsync(this::updateView, loop)
         .whenComplete((_, _) -> loop.schedule(INTERVAL, this::sendHeartbeat));
+  }
+
+  private String describeAlerts() {
+    List<String> addresses = getUnreachableNodes();
+    String networkAlert =
+        addresses.isEmpty()
+            ? ""
+            : "It cannot reach nodeCount=%d live backends, such as %s"
+                .formatted(addresses.size(), addresses.getFirst());
+    return Stream.of(networkAlert, replicaAlert, alert)
+        .filter(message -> !message.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private void updateView(ClusterStatus status) {

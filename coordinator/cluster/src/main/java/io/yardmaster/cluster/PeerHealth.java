@@ -50,6 +50,11 @@ public final class PeerHealth {
   }
 
   private CompletableFuture<Probe> answerProbe(Probe probe) {
+    if (!health.getUnreachableNodes().isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new YardmasterException(
+              ErrorCode.UNAVAILABLE, "This coordinator cannot reach every live backend"));
+    }
     return switch (health.getJournalStatus().state()) {
       case LEADER, FOLLOWER, OBSERVER -> CompletableFuture.completedFuture(probe);
       // An election must not fail the probe: every forwarded load would then be written twice.

@@ -28,6 +28,8 @@ import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,17 @@ public final class ReplicaPlacer {
   /** Longer than a placement takes to reach the image. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
 
+  /** Rebalancing stops this far below the watermark, so that the next loads undo no move. */
+  private static final int FILL_MARGIN_PERCENT = 5;
+
+  /** Repair may exceed {@code max_replicas_per_node} by this factor. Too many stop a node (T1). */
+  private static final long REPAIR_LIMIT_FACTOR = 2;
+
+  /** Outlasts the time between two repairs of a tablet without a destination. */
+  private static final Duration LIMIT_ALERT_DURATION = Duration.ofSeconds(30);
+
   private final Term term;
+  private final DiskHeadroom headroom;
   private final NodeMonitor nodes;
   private final RandomGenerator random;
   private final int highWatermarkPercent;
@@ -54,6 +66,7 @@ public final class ReplicaPlacer {
   public ReplicaPlacer(Term term, NodeMonitor nodes) {
     this.term = term;
     this.nodes = nodes;
+    headroom = new DiskHeadroom(term, nodes);
     random = new SplittableRandom(term.getEnvironment().random().nextLong());
     highWatermarkPercent = term.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
     lastChangeNanos = term.nanoTime() - SETTLE_TIME.toNanos();
@@ -81,7 +94,14 @@ public final class ReplicaPlacer {
    */
   public List<Placement> placePartitions(Table table, int[] bucketCounts) {
     int replicationFactor = table.definition().getReplicationFactor();
-    List<StorageNode> candidates = listCandidates(false);
+    int fillPercent = getFillPercent();
+    List<StorageNode> candidates =
+        listCandidates(false).stream()
+            .filter(node -> hasRoomForMove(node.getId(), fillPercent))
+            .toList();
+    if (candidates.size() < replicationFactor) {
+      candidates = listCandidates(false);
+    }
     if (candidates.size() < replicationFactor) {
       candidates = listCandidates(true);
     }
@@ -159,23 +179,102 @@ public final class ReplicaPlacer {
         .build();
   }
 
-  /** Chooses a node for one more replica of {@code tablet}, away from the replicas that stay. */
-  public Optional<StorageNode> chooseNode(Tablet tablet, LongPredicate isDraining) {
+  /**
+   * Chooses a node for one more replica of {@code tablet}, away from the replicas that stay.
+   *
+   * @param sizeBytes the size of the replica. A node without room for it is the last choice.
+   */
+  public Optional<StorageNode> chooseNode(
+      Tablet tablet, long sizeBytes, LongPredicate isDraining, LongPredicate isExcluded) {
     MetadataImage image = term.getImage();
     List<StorageNode> retainedNodes =
         tablet.replicas().stream()
             .filter(replica -> replica.isVoting() && !isDraining.test(replica.nodeId()))
             .map(replica -> image.getNode(replica.nodeId()))
             .toList();
+    List<StorageNode> freeNodes =
+        listCandidates(true).stream()
+            .filter(node -> !tablet.hasReplicaOn(node.getId()) && !isExcluded.test(node.getId()))
+            .toList();
+    long maxReplicaCount =
+        REPAIR_LIMIT_FACTOR * term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
     List<StorageNode> candidates =
-        listCandidates(true).stream().filter(node -> !tablet.hasReplicaOn(node.getId())).toList();
+        freeNodes.stream().filter(node -> getReplicaCount(node.getId()) < maxReplicaCount).toList();
+    if (candidates.isEmpty() && !freeNodes.isEmpty()) {
+      raiseReplicaLimitAlert(maxReplicaCount);
+    }
+    List<StorageNode> withRoom =
+        candidates.stream()
+            .filter(node -> headroom.hasRoom(node.getId(), sizeBytes, highWatermarkPercent))
+            .toList();
     List<StorageNode> belowWatermark =
         candidates.stream().filter(node -> !isAboveWatermark(node.getId())).toList();
     return new NodeRanking(
-            belowWatermark.isEmpty() ? candidates : belowWatermark,
+            Stream.of(withRoom, belowWatermark)
+                .filter(list -> !list.isEmpty())
+                .findFirst()
+                .orElse(candidates),
             node -> getReplicaCount(node.getId()),
             random)
         .chooseNode(retainedNodes, 1);
+  }
+
+  private void raiseReplicaLimitAlert(long maxReplicaCount) {
+    long refusalNanos = term.nanoTime();
+    term.raiseAlert(
+        "replica limit",
+        _ -> !term.hasElapsed(LIMIT_ALERT_DURATION, refusalNanos),
+        "Repair is stopped: each possible destination has replicaCount>=%d, twice max_replicas_per_node. Add a backend, or raise the setting if the nodes have the memory"
+            .formatted(maxReplicaCount));
+  }
+
+  /** Counts a clone of {@code sizeBytes} against the node's disk, until the result is run. */
+  public Runnable reserveBytes(long nodeId, long sizeBytes) {
+    return headroom.reserveBytes(nodeId, sizeBytes);
+  }
+
+  /** Returns whether rebalancing may move a replica, and remembers a refusal for lack of space. */
+  public boolean admitMove(long sourceNodeId, long destinationNodeId, long sizeBytes) {
+    int percent =
+        isAboveWatermark(sourceNodeId)
+            ? Math.max(getFillPercent(), highWatermarkPercent)
+            : getFillPercent();
+    if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)) {
+      headroom.recordRefusal(destinationNodeId, sizeBytes);
+      return false;
+    }
+    return !hasMaxReplicaCount(destinationNodeId);
+  }
+
+  /** Returns the nodes that may get a replica from rebalancing only to relieve a full disk. */
+  public LongSet listSaturatedNodeIds() {
+    int percent = getFillPercent();
+    return new LongOpenHashSet(
+        term.getImage().nodes().keySet().stream()
+            .filter(nodeId -> hasMaxReplicaCount(nodeId) || !hasRoomForMove(nodeId, percent))
+            .toList());
+  }
+
+  private boolean hasRoomForMove(long nodeId, int percent) {
+    return headroom.hasRoom(nodeId, headroom.getRefusedBytes(nodeId), percent);
+  }
+
+  private boolean hasMaxReplicaCount(long nodeId) {
+    return getReplicaCount(nodeId) >= term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
+  }
+
+  /** Returns the disk usage up to which rebalancing fills a node. It rises once all exceed it. */
+  private int getFillPercent() {
+    List<StorageNode> candidates = listCandidates(true);
+    return IntStream.of(highWatermarkPercent - FILL_MARGIN_PERCENT, highWatermarkPercent)
+        .filter(
+            percent -> candidates.stream().anyMatch(node -> !isFullerThan(node.getId(), percent)))
+        .findFirst()
+        .orElse(getMaxFillPercent());
+  }
+
+  private int getMaxFillPercent() {
+    return (highWatermarkPercent + 100) / 2;
   }
 
   public int getReplicaCount(long nodeId) {
@@ -207,7 +306,7 @@ public final class ReplicaPlacer {
     List<StorageNode> belowWatermark = listCandidates(false);
     return belowWatermark.isEmpty()
         ? listCandidates(true).stream()
-            .filter(node -> !isFullerThan(node.getId(), (highWatermarkPercent + 100) / 2))
+            .filter(node -> !isFullerThan(node.getId(), getMaxFillPercent()))
             .toList()
         : belowWatermark;
   }

@@ -16,8 +16,14 @@ final class CloneTimeouts {
   private static final Duration MAX_TIMEOUT = Duration.ofHours(6);
   private static final long ASSUMED_BYTES_PER_SECOND = 2 << 20;
   private static final int MAX_FACTOR = 4096;
+  private static final int MIN_GENEROUS_FACTOR = 8;
 
-  record Attempt(TabletKey tablet, long destinationNodeId, int factor, Duration timeout) {}
+  record Attempt(TabletKey tablet, long destinationNodeId, int factor, Duration timeout) {
+    /** Returns whether the timeout is so long that its expiry suggests a fault. */
+    boolean isGenerous() {
+      return factor >= MIN_GENEROUS_FACTOR;
+    }
+  }
 
   private final Map<TabletKey, Integer> factorsByTablet = new HashMap<>();
   private final Map<Long, Integer> factorsByNodeId = new HashMap<>();

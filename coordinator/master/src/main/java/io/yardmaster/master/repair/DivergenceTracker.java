@@ -29,6 +29,9 @@ final class DivergenceTracker {
 
   private final Set<Long> journaledReplicaIds = new HashSet<>();
 
+  /** The journal does not tell these from replicas that are quarantined for foreign rows. */
+  private final Set<Long> corruptReplicaIds = new HashSet<>();
+
   DivergenceTracker(Term term) {
     this.term = term;
     for (DivergedReplica replica : term.getImage().cluster().getDivergedReplicasList()) {
@@ -57,6 +60,19 @@ final class DivergenceTracker {
 
   List<Replica> listDivergedReplicas(long partitionId, Tablet tablet) {
     return tablet.replicas().stream().filter(replica -> isDiverged(partitionId, replica)).toList();
+  }
+
+  /** Sets whether {@code replica} is quarantined for corruption and no other cause. */
+  void setQuarantinedAsCorrupt(Replica replica, boolean isCorrupt) {
+    if (isCorrupt) {
+      corruptReplicaIds.add(replica.id());
+    } else {
+      corruptReplicaIds.remove(replica.id());
+    }
+  }
+
+  boolean wasQuarantinedAsCorrupt(Replica replica) {
+    return corruptReplicaIds.contains(replica.id());
   }
 
   boolean hasDivergedReplica(long partitionId) {

@@ -75,6 +75,7 @@ public final class PlacementScanner {
                     image,
                     placer.listCandidates(true),
                     placer.listMoveDestinations(),
+                    placer.listSaturatedNodeIds(),
                     compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
             .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(rates.getImage(), image));

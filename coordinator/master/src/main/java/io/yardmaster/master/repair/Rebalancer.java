@@ -54,11 +54,13 @@ final class Rebalancer {
    *
    * @param liveNodes the nodes that are alive and not draining
    * @param destinations those of them that have room on their disks
+   * @param saturatedNodeIds the destinations that take a replica only to relieve a full disk
    */
   record ClusterView(
       MetadataImage image,
       List<StorageNode> liveNodes,
       List<StorageNode> destinations,
+      LongSet saturatedNodeIds,
       NodeCapacities capacities,
       int groupSize) {}
 
@@ -170,6 +172,10 @@ final class Rebalancer {
                     group.holders().stream()
                         .map(source -> evaluateMove(group, source, destination)))
             .filter(candidate -> candidate.costChange() < -MIN_GAIN)
+            .filter(
+                candidate ->
+                    fullNodeIds.contains(candidate.source().getId())
+                        || !cluster.saturatedNodeIds().contains(candidate.destination().getId()))
             .sorted(
                 Comparator.comparingDouble(Candidate::costChange)
                     .thenComparingDouble(candidate -> writeLoads.getLevel(candidate.destination())))

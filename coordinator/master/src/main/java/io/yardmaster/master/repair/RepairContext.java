@@ -14,4 +14,8 @@ record RepairContext(
     CloneLimiter cloneLimiter,
     CloneTimeouts cloneTimeouts,
     DivergenceTracker divergence,
+    DiscardedRowsDetector discardedRows,
+    RepairFailures failures,
+    ReplicaChangeGate changeGate,
+    CommitPauses commitPauses,
     PinRegistry pins) {}

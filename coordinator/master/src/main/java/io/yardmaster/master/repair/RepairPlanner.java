@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  * @param targetVersion what voting replicas must reach. It is fixed for one repair, which would
  *     otherwise chase the publishes in flight for ever.
  * @param divergedReplicas those that were ever seen with a version that the journal never committed
+ * @param replicasWithDiscardedRows those that may have published rows that an operator discarded
  * @param unfinishedWrites those into {@code tablet}
  */
 record RepairPlanner(
@@ -49,6 +50,7 @@ record RepairPlanner(
     TabletObservation observation,
     long targetVersion,
     List<Replica> divergedReplicas,
+    List<Replica> replicasWithDiscardedRows,
     List<UnfinishedWrite> unfinishedWrites,
     PinRegistry pins,
     NodeView nodes) {
@@ -65,17 +67,27 @@ record RepairPlanner(
     /** Returns whether this tablet's replica should leave the node. */
     boolean isDraining(long nodeId);
 
+    /** Returns whether the repairs of {@code replica} have failed for long enough to replace it. */
+    boolean keepsFailing(Replica replica);
+
+    /** Returns whether {@code replica} is known to be quarantined only because it was corrupt. */
+    boolean wasQuarantinedAsCorrupt(Replica replica);
+
     /**
      * Returns whether the node's disk is above the watermark, and another could take the replica.
      */
     boolean hasNodeBelowWatermark(long nodeId, Tablet tablet);
 
-    Optional<StorageNode> chooseNode(Tablet tablet);
+    Optional<StorageNode> chooseNode(Tablet tablet, long sizeBytes);
+
+    /** Returns the first of the {@code sources} from which a clone is most likely to succeed. */
+    Optional<Replica> chooseSource(Replica destination, List<Replica> sources);
   }
 
   RepairStep planStep() {
     return findDivergenceStep()
         .or(() -> findStep(this::findQuarantine))
+        .or(this::findRestoredReplica)
         .or(() -> findOrder(this::findCreation))
         .or(() -> findOrder(this::findMissedPublish))
         .or(() -> findStep(this::findFullDestination))
@@ -83,8 +95,8 @@ record RepairPlanner(
         .or(this::findDiscardedRowset)
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
-        .or(() -> findStep(this::findFailingNode))
         .or(this::findMembershipChange)
+        .or(() -> findStep(this::findFailingNode))
         .orElseGet(Finish::new);
   }
 
@@ -214,10 +226,27 @@ record RepairPlanner(
   }
 
   private Optional<RepairStep> findQuarantine(Replica replica) {
-    return observation
-        .findInfo(replica)
-        .filter(ReplicaInfo::getCorrupt)
-        .map(_ -> new Quarantine(replica, "it is corrupt"));
+    if (replicasWithDiscardedRows.contains(replica)) {
+      return Optional.of(new Quarantine(replica, "it may hold discarded rows"));
+    }
+    // Without a source, only a restored disk can help, and a quarantine would outlast that.
+    return observation.isCorrupt(replica) && (hasSource() || isEmptyTablet())
+        ? Optional.of(new Quarantine(replica, "it is corrupt"))
+        : Optional.empty();
+  }
+
+  /** Lifts the quarantine of a formerly corrupt replica that now has the only copy. */
+  private Optional<RepairStep> findRestoredReplica() {
+    return listReplicas(ReplicaState.QUARANTINED).stream()
+        .filter(
+            replica ->
+                nodes.wasQuarantinedAsCorrupt(replica)
+                    && !divergedReplicas.contains(replica)
+                    && !hasSource()
+                    && observation.getContiguousVersion(replica) >= getObservedVisibleVersion()
+                    && observation.getMaxVersion(replica) <= getCommittedVersion())
+        .findFirst()
+        .map(Demote::new);
   }
 
   /** Its clone could be refused for ever, and a tablet has only one new replica at a time (S9). */
@@ -244,13 +273,32 @@ record RepairPlanner(
       return Optional.of(new Create(replica));
     }
     return Optional.of(
-        history.isReplicaRetired(replicaOnNode.get())
+        history.isReplicaRetired(replicaOnNode.get()) || isSupersededLeftover(replicaOnNode.get())
             ? new DropRetired(replica.nodeId(), replicaOnNode.get())
             : new Remove(replica));
   }
 
+  /**
+   * Returns whether {@code leftover} is a replica of this tablet that an adoption did not list, and
+   * a majority of the voters has all its versions. It would block the tablet on its node for good.
+   */
+  private boolean isSupersededLeftover(ReplicaInfo leftover) {
+    MetadataImage image = history.image();
+    long visibleVersion = getObservedVisibleVersion();
+    return leftover.getReplicaId() < image.nextId()
+        && image.findSkippedIds(leftover.getReplicaId()).isEmpty()
+        && !image.isPlaced(leftover)
+        && leftover.getTableId() == partition.tableId()
+        && leftover.getPartitionId() == partition.getStoragePartitionId(observation.bucket())
+        && leftover.getMaxVersion() <= visibleVersion
+        && tablet.getVoters().stream()
+                .filter(voter -> observation.getContiguousVersion(voter) >= visibleVersion)
+                .count()
+            >= partition.layout().getMajority(observation.bucket());
+  }
+
   private Optional<RepairStep> findMissedPublish(Replica replica) {
-    if (!isBehind(replica)) {
+    if (!isBehind(replica) || observation.isCorrupt(replica)) {
       return Optional.empty();
     }
     List<TransactionVersions> transactions =
@@ -288,6 +336,11 @@ record RepairPlanner(
       return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
     }
     Replica replaced = Collections.max(voters, getRemovalOrder());
+    int majority = partition.layout().getMajority(observation.bucket());
+    if (isGone(replaced) && countRemainingVoters(replaced) + 1 < majority) {
+      // Replay removes no voter before a majority is complete (S9), so the voters must grow first.
+      return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
+    }
     // A staged rowset cannot be cloned (C3), so a move waits for the second phase.
     boolean losesCopy =
         unfinishedWrites.stream()
@@ -296,7 +349,6 @@ record RepairPlanner(
                 write ->
                     observation.hasRowset(replaced, write)
                         && !observation.hasRowset(replica, write));
-    int majority = partition.layout().getMajority(observation.bucket());
     boolean failsLoad =
         nodes.isAlive(replaced.nodeId()) && pins.needsVoter(replaced, replica, voters, majority);
     return Optional.of(
@@ -304,22 +356,24 @@ record RepairPlanner(
   }
 
   private Optional<RepairStep> findClone(Replica replica) {
-    if (observation.findInfo(replica).isEmpty() || !isBehind(replica)) {
+    long version = observation.getContiguousVersion(replica);
+    if (version == 0 || !isBehind(replica)) {
       return Optional.empty();
     }
-    return streamWritableReplicas()
-        .max(Comparator.comparingLong(observation::getContiguousVersion))
-        .filter(
-            source ->
-                observation.getContiguousVersion(source)
-                    > observation.getContiguousVersion(replica))
+    List<Replica> sources =
+        streamWritableReplicas()
+            .filter(source -> observation.getContiguousVersion(source) > version)
+            .sorted(Comparator.comparingLong(observation::getContiguousVersion).reversed())
+            .toList();
+    return nodes
+        .chooseSource(replica, sources)
         .map(source -> new Clone(replica, source, observation.getContiguousVersion(source)));
   }
 
   private Optional<RepairStep> findFailingNode(Replica replica) {
     boolean isUnresponsive =
         nodes.isAlive(replica.nodeId()) && !observation.responses().containsKey(replica.nodeId());
-    return isUnresponsive || nodes.hasRefused(replica.nodeId())
+    return isUnresponsive || nodes.hasRefused(replica.nodeId()) || observation.isCorrupt(replica)
         ? Optional.of(new RetryLater())
         : Optional.empty();
   }
@@ -328,26 +382,39 @@ record RepairPlanner(
     List<Replica> voters = tablet.getVoters();
     int replicationFactor = partition.layout().getReplicationFactor();
     if (voters.size() > replicationFactor) {
-      return Optional.of(new Remove(Collections.max(voters, getRemovalOrder())));
+      Replica surplus = Collections.max(voters, getRemovalOrder());
+      if (countRemainingVoters(surplus) > (voters.size() - 1) / 2) {
+        return Optional.of(new Remove(surplus));
+      }
     }
-    if (partition.created()
-        && voters.stream()
-            .allMatch(
-                voter -> observation.getContiguousVersion(voter) < getObservedVisibleVersion())) {
+    boolean lacksSource =
+        partition.created()
+            && voters.stream()
+                .allMatch(
+                    voter -> observation.getContiguousVersion(voter) < getObservedVisibleVersion());
+    if (lacksSource && !isEmptyTablet()) {
       // Without a source, a new replica could not catch up, and any other may be the last copy.
       return Optional.empty();
     }
+    boolean needsReplica =
+        voters.stream().filter(voter -> !isLeaving(voter)).count() < replicationFactor;
     List<Replica> catchingUp = listReplicas(ReplicaState.CATCHING_UP);
     if (!catchingUp.isEmpty()) {
       return catchingUp.stream()
-          .filter(replica -> nodes.isDraining(replica.nodeId()))
+          .filter(
+              replica ->
+                  nodes.isDraining(replica.nodeId())
+                      || (nodes.keepsFailing(replica)
+                          && (!needsReplica || chooseNode().isPresent())))
           .findFirst()
-          .map(Remove::new);
+          // Replay removes no replica before a voter is complete.
+          .map(
+              replica ->
+                  lacksSource
+                      ? new Quarantine(replica, "its node cannot keep it")
+                      : new Remove(replica));
     }
-    boolean needsReplica =
-        voters.stream().filter(voter -> !nodes.isDraining(voter.nodeId())).count()
-            < replicationFactor;
-    Optional<StorageNode> newNode = needsReplica ? nodes.chooseNode(tablet) : Optional.empty();
+    Optional<StorageNode> newNode = needsReplica ? chooseNode() : Optional.empty();
     // A quarantined replica goes once it is replaced, or when only its node can take the new one.
     return newNode.isPresent()
         ? Optional.of(new Add(newNode.get().getId()))
@@ -357,13 +424,40 @@ record RepairPlanner(
             .map(Remove::new);
   }
 
+  private Optional<StorageNode> chooseNode() {
+    return nodes.chooseNode(tablet, observation.getMaxSizeBytes());
+  }
+
+  /** Returns whether a newly created replica lacks none of the tablet's rows. */
+  private boolean isEmptyTablet() {
+    return partition.getVisibleTabletVersion(observation.bucket()) == Partition.INITIAL_VERSION
+        && unfinishedWrites.stream().allMatch(write -> write.transaction().getLostRowsDiscarded());
+  }
+
+  private boolean isLeaving(Replica voter) {
+    return nodes.isDraining(voter.nodeId()) || nodes.keepsFailing(voter);
+  }
+
+  /** Returns whether the node of {@code voter} is dead, and is not expected to return. */
+  private boolean isGone(Replica voter) {
+    return !nodes.isAlive(voter.nodeId()) && nodes.isDraining(voter.nodeId());
+  }
+
+  /** Counts the voters other than {@code removed} that are not gone. */
+  private long countRemainingVoters(Replica removed) {
+    return tablet.getVoters().stream()
+        .filter(voter -> !voter.equals(removed) && !isGone(voter))
+        .count();
+  }
+
   /** Sorts the voter that is most dispensable last. */
   private Comparator<Replica> getRemovalOrder() {
     MetadataImage image = history.image();
     List<StorageNode> voterNodes =
         tablet.getVoters().stream().map(voter -> image.getNode(voter.nodeId())).toList();
-    return Comparator.comparing((Replica voter) -> nodes.isDraining(voter.nodeId()))
+    return Comparator.comparing(this::isLeaving)
         .thenComparing(voter -> !nodes.isAlive(voter.nodeId()))
+        .thenComparing(this::isBehind)
         .thenComparingInt(
             voter -> FailureDomains.getSharingPenalty(image.getNode(voter.nodeId()), voterNodes));
   }

@@ -1,5 +1,7 @@
 package io.yardmaster.master.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -12,6 +14,7 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
@@ -82,6 +85,10 @@ public final class RepairScheduler {
             new CloneLimiter(term.getSetting(MasterSettings.MAX_CLONES_PER_NODE)),
             new CloneTimeouts(),
             new DivergenceTracker(term),
+            new DiscardedRowsDetector(term),
+            new RepairFailures(term),
+            new ReplicaChangeGate(term),
+            new CommitPauses(term),
             new PinRegistry(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
@@ -95,6 +102,7 @@ public final class RepairScheduler {
     if (partition == null) {
       interruptedMoves.remove(key);
       context.cloneTimeouts().removeTablet(key);
+      context.failures().removeTablet(key);
       requestedTablets.remove(key);
       return;
     }
@@ -107,7 +115,7 @@ public final class RepairScheduler {
       if (priority == Priority.BLOCKED && !runningRepairs.containsKey(key)) {
         voterCatchUp.checkVoters(key, /* excludedReplicaId= */ 0);
       }
-    } else if (runningRepair.getCloneDestinationId() != 0) {
+    } else if (runningRepair.isWaiting()) {
       voterCatchUp.checkVoters(key, runningRepair.getCloneDestinationId());
     }
   }
@@ -154,6 +162,16 @@ public final class RepairScheduler {
   /** For a few seconds, starts no move in the partitions, and keeps the load's majorities. */
   public void pinReplicas(ReplicaPins request) {
     context.pins().addPins(request);
+  }
+
+  /** Runs {@code commit} at once, unless a repair has paused the commits of the table. */
+  public void runCommit(long tableId, Runnable commit) {
+    context.commitPauses().runCommit(tableId, commit);
+  }
+
+  /** Runs {@code publication} as soon as no repair has a replica change of the table in flight. */
+  public void runAfterReplicaChanges(long tableId, Runnable publication) {
+    context.changeGate().runAfterChanges(tableId, publication);
   }
 
   public RepairStatus getStatus() {
@@ -243,21 +261,33 @@ public final class RepairScheduler {
             result -> {
               if (move != null) {
                 runningMoveCount--;
-                if (result != TabletRepair.Result.FINISHED) {
-                  interruptedMoves.put(key, move);
-                }
               }
-              finishRepair(key, result);
+              finishRepair(key, move, result);
               startRepairs();
             });
     runningRepairs.put(key, repair);
     term.execute(repair::observeReplicas);
   }
 
-  private void finishRepair(TabletKey key, TabletRepair.Result result) {
-    runningRepairs.remove(key);
-    if (result == TabletRepair.Result.FINISHED) {
+  private void finishRepair(TabletKey key, @Nullable Move move, TabletRepair.Result result) {
+    TabletRepair repair = requireNonNull(runningRepairs.remove(key));
+    Partition partition = term.getImage().partitions().get(key.partitionId());
+    if (result == TabletRepair.Result.FINISHED || partition == null) {
       context.cloneTimeouts().removeTablet(key);
+      context.failures().removeTablet(key);
+    } else {
+      Tablet tablet = partition.layout().getTablet(key.bucket());
+      context.failures().recordRepair(key, tablet, repair.getFailedNodeIds());
+      // A move has only one destination, so it must end before the tablet can get another.
+      if (move != null
+          && tablet.replicas().stream()
+              .anyMatch(
+                  replica ->
+                      replica.nodeId() == move.destination().getId()
+                          && !replica.isVoting()
+                          && !repair.keepsFailing(replica))) {
+        interruptedMoves.put(key, move);
+      }
     }
     checkIfRequested(key);
     // The tablet is in no queue during the delay, which a new request cuts short.

@@ -30,6 +30,19 @@ record TabletObservation(
     return responses.containsKey(replica.nodeId()) && findInfo(replica).isEmpty();
   }
 
+  boolean isCorrupt(Replica replica) {
+    return findInfo(replica).filter(ReplicaInfo::getCorrupt).isPresent();
+  }
+
+  /** Returns the size of the largest observed replica. */
+  long getMaxSizeBytes() {
+    return responses.values().stream()
+        .flatMap(Optional::stream)
+        .mapToLong(ReplicaInfo::getSizeBytes)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns whether {@code replica} was observed, and may hold its rowset of {@code write}. */
   boolean hasRowset(Replica replica, UnfinishedWrite write) {
     return findInfo(replica).filter(info -> !write.isMissingFrom(bucket, info)).isPresent();

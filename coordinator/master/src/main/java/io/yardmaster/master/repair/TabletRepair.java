@@ -1,5 +1,7 @@
 package io.yardmaster.master.repair;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.repair.RepairStep.Add;
@@ -14,13 +16,13 @@ import io.yardmaster.master.repair.RepairStep.Quarantine;
 import io.yardmaster.master.repair.RepairStep.Remove;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
-import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.replay.JournalReplay;
@@ -33,15 +35,18 @@ import io.yardmaster.protocol.Status;
 import io.yardmaster.protocol.TransactionVersions;
 import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +62,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private static final int MAX_STEP_COUNT = 32;
 
   private static final int MAX_REFUSAL_COUNT = 3;
+
+  /** A replica that does not vote is replaced after its repairs have failed for this long. */
+  private static final Duration NEW_REPLICA_GRACE_PERIOD = Duration.ofSeconds(30);
+
+  private static final Duration MIN_SLOW_LATENCY = Duration.ofMillis(20);
 
   /** Lets the queries and loads that still use the previous layout reach a removed replica. */
   private static final Duration DROP_DELAY = Duration.ofSeconds(5);
@@ -74,6 +84,14 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final Function<RepairPlanner, RepairStep> strategy;
   private final Consumer<Result> callback;
   private final Set<Long> refusingNodeIds = new HashSet<>();
+  private final Set<Long> failedNodeIds = new HashSet<>();
+  private final Map<Long, Long> latencyNanosByNodeId = new TreeMap<>();
+  private final List<Runnable> diskReservations = new ArrayList<>();
+  private Runnable pauseRelease = () -> {};
+  private boolean hasRequestedPause;
+  private boolean awaitsPause;
+  private int failedSourceCount;
+  private int overtakenCloneCount;
   private long cloneDestinationId;
   private long targetVersion;
   private int stepCount;
@@ -98,37 +116,55 @@ final class TabletRepair implements RepairPlanner.NodeView {
     return cloneDestinationId;
   }
 
+  /** Returns whether the repair waits for a clone or for a pause of commits. */
+  boolean isWaiting() {
+    return cloneDestinationId != 0 || awaitsPause;
+  }
+
+  /** Returns the live nodes that did not answer or execute a command, unless they were busy. */
+  Set<Long> getFailedNodeIds() {
+    return failedNodeIds;
+  }
+
   void observeReplicas() {
     Partition partition = findPartition();
     if (partition == null || stepCount++ == MAX_STEP_COUNT) {
-      callback.accept(partition == null ? Result.FINISHED : Result.RETRY_LATER);
+      finish(partition == null ? Result.FINISHED : Result.RETRY_LATER);
       return;
     }
     if (targetVersion == 0) {
       targetVersion = partition.getCommittedTabletVersion(key.bucket());
     }
     Tablet tablet = partition.layout().getTablet(key.bucket());
-    TabletObservation observation =
-        new TabletObservation(term.getImage(), key.bucket(), new HashMap<>());
-    Set<Long> pendingNodeIds =
-        tablet.replicas().stream()
-            .map(Replica::nodeId)
-            .filter(this::isAlive)
-            .collect(Collectors.toCollection(TreeSet::new));
+    latencyNanosByNodeId.clear();
+    requestReplicas(
+        tablet,
+        new TabletObservation(term.getImage(), key.bucket(), new HashMap<>()),
+        tablet.replicas().stream().map(Replica::nodeId).filter(this::isAlive).toList());
+  }
+
+  /** Updates {@code observation} with the replies of {@code nodeIds}, and plans the next step. */
+  private void requestReplicas(Tablet tablet, TabletObservation observation, List<Long> nodeIds) {
+    Set<Long> pendingNodeIds = new TreeSet<>(nodeIds);
     if (pendingNodeIds.isEmpty()) {
       planStep(tablet, observation);
     }
+    long startNanos = term.nanoTime();
     for (long nodeId : pendingNodeIds) {
       context
           .nodeCommands()
           .getReplicas(
               nodeId,
-              GetReplicasRequest.newBuilder().addTabletIds(tablet.id()),
+              GetReplicasRequest.newBuilder().addTabletIds(tablet.id()).setIncludeRowsets(true),
               reply -> {
+                latencyNanosByNodeId.put(nodeId, term.nanoTime() - startNanos);
                 if (NodeCommands.isFromRegisteredProcess(observation.image(), nodeId, reply)) {
                   observation
                       .responses()
                       .put(nodeId, reply.getGetReplicas().getReplicasList().stream().findFirst());
+                } else {
+                  observation.responses().remove(nodeId);
+                  failedNodeIds.add(nodeId);
                 }
                 pendingNodeIds.remove(nodeId);
                 if (pendingNodeIds.isEmpty()) {
@@ -159,22 +195,57 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
+  public boolean keepsFailing(Replica replica) {
+    Duration gracePeriod = term.getSetting(MasterSettings.DEAD_NODE_GRACE_PERIOD);
+    return failedNodeIds.contains(replica.nodeId())
+        && context
+            .failures()
+            .hasFailedFor(
+                key,
+                replica.nodeId(),
+                replica.isVoting()
+                    ? gracePeriod
+                    : Comparators.min(gracePeriod, NEW_REPLICA_GRACE_PERIOD));
+  }
+
+  @Override
+  public boolean wasQuarantinedAsCorrupt(Replica replica) {
+    return context.divergence().wasQuarantinedAsCorrupt(replica);
+  }
+
+  @Override
   public boolean hasNodeBelowWatermark(long nodeId, Tablet tablet) {
     ReplicaPlacer placer = context.placer();
     return placer.isAboveWatermark(nodeId)
         && placer
-            .chooseNode(tablet, this::isDraining)
+            .chooseNode(tablet, /* sizeBytes= */ 0, this::isDraining, this::hasFailedEarlier)
             .filter(node -> !placer.isAboveWatermark(node.getId()))
             .isPresent();
   }
 
   @Override
-  public Optional<StorageNode> chooseNode(Tablet tablet) {
+  public Optional<StorageNode> chooseNode(Tablet tablet, long sizeBytes) {
+    ReplicaPlacer placer = context.placer();
     return move == null
-        ? context.placer().chooseNode(tablet, this::isDraining)
+        ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
         : Optional.of(move.destination())
             .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
-            .filter(node -> !hasNodeBelowWatermark(node.getId(), tablet));
+            .filter(node -> placer.admitMove(move.sourceNodeId(), node.getId(), sizeBytes));
+  }
+
+  @Override
+  public Optional<Replica> chooseSource(Replica destination, List<Replica> sources) {
+    return sources.stream()
+        .max(
+            Comparator.comparingLong(
+                source ->
+                    context
+                        .failures()
+                        .getNanosSinceFailedClone(source.nodeId(), destination.nodeId())));
+  }
+
+  private boolean hasFailedEarlier(long nodeId) {
+    return context.failures().hasFailedFor(key, nodeId, Duration.ZERO);
   }
 
   private @Nullable Partition findPartition() {
@@ -196,6 +267,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
             observation,
             targetVersion,
             context.divergence().listDivergedReplicas(partition.id(), tablet),
+            context.discardedRows().listSuspectReplicas(tablet, observation),
             UnfinishedWrite.streamInPartition(term.getImage(), partition)
                 .filter(write -> write.includesBucket(key.bucket()))
                 .toList(),
@@ -239,8 +311,8 @@ final class TabletRepair implements RepairPlanner.NodeView {
     NodeCommands nodeCommands = context.nodeCommands();
     ReplicaChange.Builder change = createChange(planner);
     switch (step) {
-      case Finish _ -> callback.accept(Result.FINISHED);
-      case RetryLater _ -> callback.accept(Result.RETRY_LATER);
+      case Finish _ -> finish(Result.FINISHED);
+      case RetryLater _ -> finish(Result.RETRY_LATER);
       case DropRetired(long nodeId, ReplicaInfo retired) ->
           nodeCommands.dropReplicas(
               nodeId, List.of(retired), reply -> continueAfterReply(nodeId, reply));
@@ -259,29 +331,41 @@ final class TabletRepair implements RepairPlanner.NodeView {
       case Clone clone -> cloneReplica(clone, partition, tablet, observation);
       case Add(long nodeId) -> {
         context.placer().adjustReplicaCount(nodeId, 1);
-        proposeChange(change.setAddNodeId(nodeId), () -> {});
+        diskReservations.add(context.placer().reserveBytes(nodeId, observation.getMaxSizeBytes()));
+        proposeChange(planner, change.setAddNodeId(nodeId), () -> {});
       }
       case Promote(Replica replica, long replacedId) ->
           proposeChange(
+              planner,
               change.setPromoteReplicaId(replica.id()).setReplacedReplicaId(replacedId),
               () ->
                   tablet
                       .findReplica(replacedId)
                       .ifPresent(replaced -> dropReplica(replaced, observation)));
       case Demote(Replica replica) ->
-          proposeChange(change.setDemoteReplicaId(replica.id()), () -> {});
+          proposeChange(
+              planner,
+              change.setDemoteReplicaId(replica.id()),
+              () -> context.divergence().setQuarantinedAsCorrupt(replica, false));
       case Quarantine(Replica replica, String reason) ->
           proposeChange(
+              planner,
               change.setQuarantineReplicaId(replica.id()),
-              () ->
-                  logger.warn(
-                      "Quarantined the replica of tabletId={} on nodeId={}: {}",
-                      tablet.id(),
-                      replica.nodeId(),
-                      reason));
+              () -> {
+                context
+                    .divergence()
+                    .setQuarantinedAsCorrupt(replica, observation.isCorrupt(replica));
+                logger.warn(
+                    "Quarantined the replica of tabletId={} on nodeId={}: {}",
+                    tablet.id(),
+                    replica.nodeId(),
+                    reason);
+              });
       case Remove(Replica replica) ->
           proposeChange(
-              change.setRemoveReplicaId(replica.id()), () -> dropReplica(replica, observation));
+              planner,
+              change.setRemoveReplicaId(replica.id()),
+              () -> dropReplica(replica, observation));
     }
   }
 
@@ -304,6 +388,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
 
   private void dropReplica(Replica removed, TabletObservation observation) {
     context.placer().adjustReplicaCount(removed.nodeId(), -1);
+    context.divergence().setQuarantinedAsCorrupt(removed, false);
     observation
         .findInfo(removed)
         .ifPresent(
@@ -318,6 +403,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
 
   private void cloneReplica(
       Clone clone, Partition partition, Tablet tablet, TabletObservation observation) {
+    boolean isOvertaken = observation.getContiguousVersion(clone.destination()) >= targetVersion;
+    if (isOvertaken && !hasRequestedPause && ++overtakenCloneCount == MAX_REFUSAL_COUNT) {
+      pauseCommits(partition.tableId());
+      return;
+    }
     long sourceNodeId = clone.source().nodeId();
     long destinationNodeId = clone.destination().nodeId();
     long sizeBytes = observation.findInfo(clone.source()).orElseThrow().getSizeBytes();
@@ -335,7 +425,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
         .acquire(
             sourceNodeId,
             destinationNodeId,
-            clone.destination().isVoting(),
+            clone.destination().isVoting() || isOvertaken,
             () ->
                 sendClone(
                     partition,
@@ -362,47 +452,138 @@ final class TabletRepair implements RepairPlanner.NodeView {
           }
           context.cloneLimiter().release(command.getSourceNodeId(), nodeId);
           context.nodeCommands().raiseCompactionLimit(nodeId, partition, key.bucket());
-          continueAfterReply(nodeId, reply);
+          continueAfterClone(
+              reply,
+              command.getSourceNodeId(),
+              attempt,
+              partition.layout().getTablet(key.bucket()).getVoters().size());
         });
+  }
+
+  private void continueAfterClone(
+      Reply reply, long sourceNodeId, CloneTimeouts.Attempt attempt, int voterCount) {
+    long nodeId = attempt.destinationNodeId();
+    Status status = reply.getStatus();
+    if (status == Status.OK) {
+      context.failures().recordSuccessfulClone(sourceNodeId, nodeId);
+    } else if (status == Status.TIMEOUT
+        || status == Status.SOURCE_UNAVAILABLE
+        || status == Status.VERSION_NOT_FOUND) {
+      context.failures().recordFailedClone(sourceNodeId, nodeId);
+      // The next clone uses another source, if there is one.
+      if (status != Status.TIMEOUT && ++failedSourceCount < voterCount) {
+        observeReplicas();
+        return;
+      }
+    }
+    if (status == Status.TIMEOUT && !attempt.isGenerous()) {
+      refusingNodeIds.add(nodeId);
+      observeReplicas();
+    } else {
+      continueAfterReply(nodeId, reply);
+    }
   }
 
   private void continueAfterReply(long nodeId, Reply reply) {
     if (reply.getStatus() != Status.OK) {
       logger.debug("Repair of {} failed with {}: {}", key, reply.getStatus(), reply.getMessage());
       refusingNodeIds.add(nodeId);
+      if (reply.getStatus() != Status.BUSY) {
+        failedNodeIds.add(nodeId);
+      }
     }
-    if (reply.getStatus() == Status.TIMEOUT) {
-      callback.accept(Result.RETRY_LATER);
-    } else {
-      observeReplicas();
-    }
+    observeReplicas();
   }
 
-  private void proposeChange(ReplicaChange.Builder change, Runnable onAccepted) {
+  private void proposeChange(
+      RepairPlanner planner, ReplicaChange.Builder change, Runnable onAccepted) {
     // A pre-committed load can block a removal for days, which must not fill the journal.
     if (!JournalReplay.isAcceptable(term.getHistory(), change.build())) {
-      continueAfterRefusal();
+      continueAfterRefusal(planner, change);
       return;
     }
-    term.propose(
-        JournalRecord.newBuilder().setReplicaChange(change),
-        outcome -> {
-          if (Term.isAccepted(outcome)) {
-            onAccepted.run();
-            observeReplicas();
-          } else {
-            continueAfterRefusal();
-          }
-        });
+    context
+        .changeGate()
+        .proposeChange(
+            planner.partition().tableId(),
+            change.build(),
+            outcome -> {
+              if (Term.isAccepted(outcome)) {
+                releasePause();
+                onAccepted.run();
+                observeReplicas();
+              } else {
+                continueAfterRefusal(planner, change);
+              }
+            });
   }
 
   /** Most refusals only mean that a load has overtaken the observation. */
-  private void continueAfterRefusal() {
+  private void continueAfterRefusal(RepairPlanner planner, ReplicaChange.Builder change) {
     if (++refusalCount < MAX_REFUSAL_COUNT) {
+      refreshObservation(planner);
+    } else if (!hasRequestedPause && isOvertaken(change)) {
+      pauseCommits(planner.partition().tableId());
+    } else {
+      finish(Result.RETRY_LATER);
+    }
+  }
+
+  /** Asks only the fast nodes again, since their replies aged while a slow one was awaited. */
+  private void refreshObservation(RepairPlanner planner) {
+    long maxLatencyNanos = latencyNanosByNodeId.values().stream().reduce(0L, Math::max);
+    List<Long> fastNodeIds =
+        List.copyOf(
+            Maps.filterValues(latencyNanosByNodeId, nanos -> nanos < maxLatencyNanos / 2).keySet());
+    if (hasRequestedPause
+        || fastNodeIds.isEmpty()
+        || maxLatencyNanos < MIN_SLOW_LATENCY.toNanos()) {
       observeReplicas();
     } else {
-      callback.accept(Result.RETRY_LATER);
+      requestReplicas(planner.tablet(), planner.observation(), fastNodeIds);
     }
+  }
+
+  /** Returns whether only the loads since the start of this repair keep {@code change} refused. */
+  private boolean isOvertaken(ReplicaChange.Builder change) {
+    Partition partition = findPartition();
+    ReplicaChange.Builder current = change.clone();
+    change
+        .getContiguousVersionsMap()
+        .forEach(
+            (replicaId, version) ->
+                current.putContiguousVersions(
+                    replicaId, version >= targetVersion ? Long.MAX_VALUE : version));
+    return partition != null
+        && partition.getCommittedTabletVersion(key.bucket()) > targetVersion
+        && JournalReplay.isAcceptable(term.getHistory(), current.build());
+  }
+
+  private void pauseCommits(long tableId) {
+    hasRequestedPause = true;
+    awaitsPause = true;
+    context
+        .commitPauses()
+        .requestPause(
+            tableId,
+            release -> {
+              awaitsPause = false;
+              pauseRelease = release;
+              refusalCount = 0;
+              observeReplicas();
+            });
+  }
+
+  private void releasePause() {
+    Runnable release = pauseRelease;
+    pauseRelease = () -> {};
+    release.run();
+  }
+
+  private void finish(Result result) {
+    releasePause();
+    diskReservations.forEach(Runnable::run);
+    callback.accept(result);
   }
 
   private void recordDataLoss(RepairPlanner planner) {

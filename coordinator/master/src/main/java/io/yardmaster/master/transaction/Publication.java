@@ -1,6 +1,7 @@
 package io.yardmaster.master.transaction;
 
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
 import io.yardmaster.metadata.TabletLayout;
@@ -29,7 +30,9 @@ final class Publication {
 
   final TransactionStatus transaction;
 
-  final long observedJournalIndex;
+  /** The index of the image for whose replicas and node processes the evidence holds. */
+  long observedJournalIndex;
+
   final long startNanos;
 
   /** The nodes to which the command is queued or in flight. */
@@ -52,8 +55,12 @@ final class Publication {
     startNanos = term.nanoTime();
   }
 
-  /** Records a node's reply, given as {@code contiguous_version} by replica id. */
+  /**
+   * Records the reply of a node's registered process, given as {@code contiguous_version} by
+   * replica id.
+   */
   void recordVersions(long nodeId, Long2LongMap contiguousVersions) {
+    updateEvidence();
     for (PartitionWrite write : transaction.getPartitionsList()) {
       Partition partition = findPartition(write);
       if (partition == null) {
@@ -73,6 +80,7 @@ final class Publication {
 
   /** Returns whether a majority of each tablet's voting replicas holds its version (S6). */
   boolean hasMajorities() {
+    updateEvidence();
     for (; partitionCursor < transaction.getPartitionsCount(); partitionCursor++) {
       PartitionWrite write = transaction.getPartitions(partitionCursor);
       Partition partition = findPartition(write);
@@ -90,6 +98,35 @@ final class Publication {
       bucketCursor = 0;
     }
     return true;
+  }
+
+  /**
+   * Advances to the current image. It discards the confirmations of restarted nodes (S3), and
+   * counts again if replicas have changed, so that neither needs a new publication.
+   */
+  private void updateEvidence() {
+    MetadataImage image = term.getImage();
+    if (image.journalIndex() == observedJournalIndex) {
+      return;
+    }
+    boolean hasNewProcess = image.cluster().getLastRegistrationIndex() > observedJournalIndex;
+    for (PartitionWrite write : transaction.getPartitionsList()) {
+      Partition partition = findPartition(write);
+      if (partition == null) {
+        continue;
+      }
+      TabletLayout layout = partition.layout();
+      for (int slot = 0; hasNewProcess && slot < layout.getSlotCount(); slot++) {
+        if (image.getNode(layout.getNodeId(slot)).getRegistrationIndex() > observedJournalIndex) {
+          confirmedReplicaIds.remove(layout.getReplicaId(slot));
+        }
+      }
+      if (hasNewProcess || layout.getJournalIndex() > observedJournalIndex) {
+        partitionCursor = 0;
+        bucketCursor = 0;
+      }
+    }
+    observedJournalIndex = image.journalIndex();
   }
 
   void forEachUnconfirmedReplica(ReplicaVisitor visitor) {

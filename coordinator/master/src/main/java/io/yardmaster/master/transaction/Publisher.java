@@ -152,17 +152,25 @@ public final class Publisher {
             .forEach(partitionId -> repairs.quarantineReplica(partitionId, result));
       }
     }
+    if (!term.getImage().nodes().containsKey(nodeId)
+        || !NodeCommands.isFromRegisteredProcess(term.getImage(), nodeId, reply)) {
+      return;
+    }
     for (Publication publication : publications) {
       publication.recordVersions(nodeId, contiguousVersions);
       proposeIfReady(publication);
     }
   }
 
-  /** Proposes {@code first} and the successors that waited only for it, in version order. */
-  private void proposeIfReady(Publication first) {
-    if (!isReady(first)) {
-      return;
+  private void proposeIfReady(Publication publication) {
+    if (isReady(publication)) {
+      repairs.runAfterReplicaChanges(
+          publication.transaction.getTableId(), () -> proposeReadyPublications(publication));
     }
+  }
+
+  /** Proposes {@code first} and the successors that waited only for it, in version order. */
+  private void proposeReadyPublications(Publication first) {
     Queue<Publication> candidates = new ArrayDeque<>(List.of(first));
     while (!candidates.isEmpty()) {
       Publication publication = candidates.remove();

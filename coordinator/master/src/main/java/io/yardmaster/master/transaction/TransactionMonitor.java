@@ -35,6 +35,9 @@ import java.util.function.Predicate;
 public final class TransactionMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
+  private static final String EARLIER_LOSS_REMEDY =
+      "or the tablet's earlier rows. Restore a node's disk, or TRUNCATE that partition with FORCE, which unblocks the transaction's other partitions";
+
   private record Findings(Map<Long, String> alertsByTxnId, int degradedTabletCount) {}
 
   private record TabletLocations(MetadataImage image, ListMultimap<Long, Long> tabletIdsByNode) {}
@@ -89,6 +92,16 @@ public final class TransactionMonitor {
                   .countCopies(transaction)
                   .filter(tablet -> isLost(tablet, expiredNodeIds))
                   .toList();
+          Optional<TabletCopies> withoutBase = findTabletWithoutBase(lostTablets);
+          if (withoutBase.isPresent()) {
+            callback.accept(
+                Optional.of(
+                    "no replica holds %s, %s"
+                        .formatted(
+                            observation.describeRows(transaction, withoutBase.get()),
+                            EARLIER_LOSS_REMEDY)));
+            return;
+          }
           callback.accept(
               lostTablets.isEmpty()
                   ? Optional.of(
@@ -165,10 +178,11 @@ public final class TransactionMonitor {
       List<TabletCopies> degraded =
           observation.countCopies(transaction).filter(tablet -> tablet.missingCount() > 0).toList();
       degraded.forEach(tablet -> degradedTabletIds.add(tablet.tabletId()));
-      degraded.stream()
-          .filter(tablet -> isLost(tablet, expiredNodeIds))
-          .findFirst()
-          .map(tablet -> describeLoss(transaction, observation.describeRows(transaction, tablet)))
+      List<TabletCopies> lostTablets =
+          degraded.stream().filter(tablet -> isLost(tablet, expiredNodeIds)).toList();
+      findTabletWithoutBase(lostTablets)
+          .or(() -> lostTablets.stream().findFirst())
+          .map(tablet -> describeLoss(transaction, tablet, observation))
           .or(
               () ->
                   degraded.stream()
@@ -182,7 +196,17 @@ public final class TransactionMonitor {
     return new Findings(alertsByTxnId, degradedTabletIds.size());
   }
 
-  private static String describeLoss(TransactionStatus transaction, String rows) {
+  /** An empty rowset can replace the lost one only on a replica with all earlier versions. */
+  private static Optional<TabletCopies> findTabletWithoutBase(List<TabletCopies> lostTablets) {
+    return lostTablets.stream().filter(tablet -> !tablet.hasVisibleVersion()).findFirst();
+  }
+
+  private static String describeLoss(
+      TransactionStatus transaction, TabletCopies tablet, TransactionObservation observation) {
+    String rows = observation.describeRows(transaction, tablet);
+    if (transaction.getState() == TransactionState.COMMITTED && !tablet.hasVisibleVersion()) {
+      return "No replica holds %s, %s".formatted(rows, EARLIER_LOSS_REMEDY);
+    }
     return transaction.getState() == TransactionState.PRECOMMITTED
         ? "No replica holds %s, so it cannot commit. Restore a node's disk, or abort the transaction and load its rows again"
             .formatted(rows)

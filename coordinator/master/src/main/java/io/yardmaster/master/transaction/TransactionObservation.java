@@ -31,13 +31,18 @@ record TransactionObservation(
     }
   }
 
-  /** How many of a tablet's writable replicas hold a transaction, lack it, or were not observed. */
+  /**
+   * How many of a tablet's writable replicas hold a transaction, lack it, or were not observed.
+   *
+   * @param hasVisibleVersion whether an observed or a new replica has the tablet's visible version
+   */
   record TabletCopies(
       Partition partition,
       int bucket,
       int copyCount,
       int missingCount,
-      List<Long> unobservedNodeIds) {
+      List<Long> unobservedNodeIds,
+      boolean hasVisibleVersion) {
     long tabletId() {
       return partition.layout().getTabletId(bucket);
     }
@@ -95,11 +100,15 @@ record TransactionObservation(
     int copyCount = 0;
     int missingCount = 0;
     List<Long> unobservedIds = new ArrayList<>();
+    long highestVersion = Partition.INITIAL_VERSION;
     for (int slot = layout.getFirstSlot(bucket); slot < layout.getEndSlot(bucket); slot++) {
       if (!layout.isWritable(slot)) {
         continue;
       }
       ObservedReplica replica = replicasById.get(layout.getReplicaId(slot));
+      if (replica != null && !replica.info().getCorrupt()) {
+        highestVersion = Math.max(highestVersion, replica.info().getContiguousVersion());
+      }
       if (unobservedNodeIds.contains(layout.getNodeId(slot))) {
         unobservedIds.add(layout.getNodeId(slot));
       } else if (replica == null
@@ -109,6 +118,12 @@ record TransactionObservation(
         copyCount++;
       }
     }
-    return new TabletCopies(partition, bucket, copyCount, missingCount, unobservedIds);
+    return new TabletCopies(
+        partition,
+        bucket,
+        copyCount,
+        missingCount,
+        unobservedIds,
+        highestVersion >= partition.getVisibleTabletVersion(bucket));
   }
 }

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -212,7 +213,12 @@ class RebalancerTest {
     List<StorageNode> nodes = List.copyOf(image.nodes().values());
     return Rebalancer.planMoves(
         new Rebalancer.ClusterView(
-            image, nodes, nodes.subList(0, destinationCount), CAPACITIES, BUCKET_COUNT),
+            image,
+            nodes,
+            nodes.subList(0, destinationCount),
+            LongSet.of(),
+            CAPACITIES,
+            BUCKET_COUNT),
         rates,
         budget);
   }

@@ -11,6 +11,7 @@ record DispatchServices(
     EventLoop eventLoop,
     RandomGenerator random,
     NodeResponsiveness responsiveness,
+    NodeLinks links,
     ReplicaSelector selector,
     ScanSplitter splitter,
     HedgePolicy hedgePolicy,

@@ -56,6 +56,7 @@ final class RemoteFragment {
   private boolean pending = true;
   private boolean running;
   private boolean awaitingReply;
+  private long callStartNanos;
   private boolean probing;
 
   RemoteFragment(DispatchServices services, FragmentGroup group, int fragmentId, NodeScan scan) {
@@ -160,6 +161,11 @@ final class RemoteFragment {
     return running && awaitingReply;
   }
 
+  boolean hasAwaitedReplyFor(Duration duration) {
+    return isAwaitingReply()
+        && services.eventLoop().nanoTime() - callStartNanos >= duration.toNanos();
+  }
+
   /** A probe confirms the master's node status, since the master itself may be partitioned. */
   void failIfNodeIsDead() {
     if (!running
@@ -192,6 +198,7 @@ final class RemoteFragment {
 
   private void call(Request.Builder request, Consumer<Page> pageHandler) {
     awaitingReply = true;
+    callStartNanos = services.eventLoop().nanoTime();
 
     var _ =
         services
@@ -269,7 +276,10 @@ final class RemoteFragment {
       case MEMORY_LIMIT ->
           fail(ErrorCode.MEMORY_LIMIT, services.memoryLimit().insertSettingName(reason));
       case TIMEOUT -> fail(ErrorCode.TIMEOUT, reason);
-      case SOURCE_UNAVAILABLE -> fail(ErrorCode.UNAVAILABLE, reason);
+      case SOURCE_UNAVAILABLE -> {
+        group.getContext().failures().addUnavailableSource();
+        fail(ErrorCode.UNAVAILABLE, reason);
+      }
       default -> failNode(reason);
     }
   }

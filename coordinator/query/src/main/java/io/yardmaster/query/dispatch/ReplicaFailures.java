@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and replicas that failed one query, which it does not try again. Thread-safe. */
@@ -28,6 +29,8 @@ public final class ReplicaFailures {
 
   private volatile @Nullable String resendRefusal;
   private volatile boolean hasExhaustedMemory;
+  private final AtomicInteger unavailableSourceCount = new AtomicInteger();
+  private final AtomicInteger brokenLinkCount = new AtomicInteger();
 
   /** The same work on a second node is a retry. If that node fails too, the work is the suspect. */
   void addLostFragment(NodeScan scan, String address, long queryId) {
@@ -63,6 +66,21 @@ public final class ReplicaFailures {
 
   boolean hasExhaustedMemory() {
     return hasExhaustedMemory;
+  }
+
+  /** Counts a shuffle in which a node could not fetch another's page. */
+  void addUnavailableSource() {
+    unavailableSourceCount.incrementAndGet();
+  }
+
+  /** A failed node explains one such shuffle, since the next one does not use it. */
+  boolean suspectsBrokenLink() {
+    return unavailableSourceCount.get() > 1;
+  }
+
+  /** Counts a shuffle that met a broken link, and returns the number of these. */
+  int addBrokenLink() {
+    return brokenLinkCount.incrementAndGet();
   }
 
   void addNode(long nodeId, String reason) {

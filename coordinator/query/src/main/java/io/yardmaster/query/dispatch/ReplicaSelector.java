@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the replica of each tablet so that few nodes are called, because a call costs a node more
@@ -117,8 +118,22 @@ final class ReplicaSelector {
     return scans;
   }
 
-  /** Returns from 1 to {@code maxCount} random nodes of the best rank that have not failed. */
-  List<Long> selectWorkers(DispatchContext context, int maxCount) {
+  /** Returns whether a live node other than {@code excludedNodeIds} may serve {@code tablet}. */
+  boolean hasLiveReplica(TabletScan tablet, DispatchContext context, LongSet excludedNodeIds) {
+    TabletLayout layout = tablet.getLayout();
+    return IntStream.range(layout.getFirstSlot(tablet.bucket()), layout.getEndSlot(tablet.bucket()))
+        .anyMatch(
+            slot ->
+                context.failures().findReason(layout, slot) == null
+                    && !excludedNodeIds.contains(layout.getNodeId(slot))
+                    && responsiveness.getRank(layout.getNodeId(slot)) != Rank.DEAD);
+  }
+
+  /**
+   * Returns from 1 to {@code maxCount} random nodes of the best rank that have not failed. They
+   * include one of {@code avoidedNodeIds} only if there is no other.
+   */
+  List<Long> selectWorkers(DispatchContext context, int maxCount, LongSet avoidedNodeIds) {
     TreeMap<Rank, List<Long>> nodeIdsByRank =
         context.image().nodes().keySet().stream()
             .filter(nodeId -> !context.failures().containsNode(nodeId))
@@ -129,6 +144,9 @@ final class ReplicaSelector {
           ErrorCode.REPLICA_UNAVAILABLE, "Every storage node has failed a fragment of the query");
     }
     List<Long> nodeIds = new ArrayList<>(nodeIdsByRank.firstEntry().getValue());
+    if (!avoidedNodeIds.containsAll(nodeIds)) {
+      nodeIds.removeAll(avoidedNodeIds);
+    }
     Collections.shuffle(nodeIds, random);
     return nodeIds.subList(0, Math.min(maxCount, nodeIds.size()));
   }

@@ -34,6 +34,7 @@ public final class StageDispatcher {
             eventLoop,
             random,
             responsiveness,
+            new NodeLinks(storageClient, eventLoop, random),
             new ReplicaSelector(responsiveness, random),
             new ScanSplitter(settings.get(QuerySettings.SCAN_PARALLELISM)),
             new HedgePolicy(),
@@ -57,9 +58,7 @@ public final class StageDispatcher {
                   services, stage, group, output, hedgingEnabled && context.extraFragmentsAllowed())
               ::start);
     } else {
-      group.execute(
-          () ->
-              new ShuffleExecution(services.selector(), group, shuffleWidth).start(stage, output));
+      group.execute(() -> new ShuffleExecution(services, group, shuffleWidth).start(stage, output));
     }
     return output;
   }

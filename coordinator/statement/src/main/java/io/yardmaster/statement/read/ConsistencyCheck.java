@@ -1,68 +1,55 @@
 package io.yardmaster.statement.read;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
-import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.expression.Expr;
-import io.yardmaster.engine.expression.ExpressionCodec;
-import io.yardmaster.engine.type.Types;
-import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchCodec;
-import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
-import io.yardmaster.protocol.Aggregation;
-import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.protocol.Output;
-import io.yardmaster.protocol.Plan;
-import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.protocol.ScanReplicas;
-import io.yardmaster.rpc.FragmentPages;
-import io.yardmaster.rpc.StorageClient;
-import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.sql.grammar.SqlParser.CheckTableStatementContext;
 import io.yardmaster.statement.listing.Listing;
 import io.yardmaster.statement.listing.PlacedReplica;
+import io.yardmaster.statement.read.ReplicaDigests.Finding;
 import io.yardmaster.statement.security.Privilege;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Tables;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /**
- * ADMIN CHECK TABLE. Every voting replica computes a digest of its rows at the visible version, and
- * the replicas of each tablet must agree. Compaction changes a replica's files but not its digest.
+ * ADMIN CHECK TABLE. Each tablet must have all its voting replicas, and their digests must agree.
  */
 final class ConsistencyCheck {
-  private static final long FRAGMENT_MEMORY_BYTES = 64 << 20;
-  private static final long OUTPUT_BUFFER_BYTES = 1 << 20;
-  private static final DataType HASH_SUM_TYPE = Types.createDecimal(Types.MAX_DECIMAL_PRECISION, 0);
-  private static final ImmutableList<DataType> OUTPUT_TYPES =
-      ImmutableList.of(Types.BIGINT, Types.BIGINT, HASH_SUM_TYPE);
+  private record TabletResult(long tabletId, int replicationFactor, List<Finding> findings) {
+    String getStatus() {
+      if (ReplicaDigests.isInconsistent(findings)) {
+        return "INCONSISTENT";
+      }
+      return !lacksVoter() && findings.stream().allMatch(Finding::readable) ? "OK" : "INCOMPLETE";
+    }
 
-  /** {@code text} is a replica's digest, or the reason why it has none. */
-  private record Finding(long nodeId, boolean readable, String text) {}
+    String getDetail() {
+      String digests = ReplicaDigests.formatFindings(findings);
+      return lacksVoter()
+          ? "%d of %d replicas vote. %s"
+              .formatted(findings.size(), replicationFactor, digests)
+              .strip()
+          : digests;
+    }
+
+    private boolean lacksVoter() {
+      return findings.size() < replicationFactor;
+    }
+  }
 
   private final StatementContext context;
   private final Table table;
   private final List<Partition> partitions;
-  private final Map<Long, List<Finding>> findingsByTabletId = new TreeMap<>();
+  private final Map<Long, TabletResult> resultsByTabletId = new TreeMap<>();
 
   ConsistencyCheck(CheckTableStatementContext statement, StatementContext context) {
     this.context = context;
@@ -81,163 +68,32 @@ final class ConsistencyCheck {
       context.discardImage(); // Nodes keep old versions only for minutes.
       checkPartition(context.getImage().getPartition(partition.id()));
     }
-    return new Listing<Map.Entry<Long, List<Finding>>>()
-        .addInteger("TabletId", Map.Entry::getKey)
-        .addText("Status", tablet -> computeStatus(tablet.getValue()))
-        .addText(
-            "Detail",
-            tablet ->
-                tablet.getValue().stream()
-                    .map(finding -> "backend " + finding.nodeId() + ": " + finding.text())
-                    .collect(joining("; ")))
-        .build(findingsByTabletId.entrySet()::stream);
-  }
-
-  private static String computeStatus(List<Finding> findings) {
-    if (findings.stream().filter(Finding::readable).map(Finding::text).distinct().count() > 1) {
-      return "INCONSISTENT";
-    }
-    return findings.stream().allMatch(Finding::readable) ? "OK" : "INCOMPLETE";
+    return new Listing<TabletResult>()
+        .addInteger("TabletId", TabletResult::tabletId)
+        .addText("Status", TabletResult::getStatus)
+        .addText("Detail", TabletResult::getDetail)
+        .build(resultsByTabletId.values()::stream);
   }
 
   private void checkPartition(Partition partition) {
     if (partition.isEmpty()) {
       return;
     }
-    List<PlacedReplica> voters =
-        PlacedReplica.listReplicas(List.of(partition)).stream()
-            .filter(placement -> placement.replica().isVoting())
-            .toList();
-    Map<Long, CompletableFuture<Map<Long, String>>> digestsByNodeId =
-        Map.copyOf(Maps.transformEntries(PlacedReplica.groupByNode(voters), this::fetchDigests));
-    for (PlacedReplica voter : voters) {
-      long nodeId = voter.replica().nodeId();
-      Finding finding =
-          context.awaitResult(
-              requireNonNull(digestsByNodeId.get(nodeId))
-                  .handle(
-                      (digests, failure) ->
-                          failure == null
-                              ? new Finding(
-                                  nodeId, true, digests.getOrDefault(voter.tabletId(), "0 rows"))
-                              : new Finding(
-                                  nodeId, false, YardmasterException.from(failure).getMessage())));
-      findingsByTabletId.computeIfAbsent(voter.tabletId(), _ -> new ArrayList<>()).add(finding);
+    TabletLayout layout = partition.layout();
+    for (Tablet tablet : layout.getTablets()) {
+      resultsByTabletId.put(
+          tablet.id(),
+          new TabletResult(tablet.id(), layout.getReplicationFactor(), new ArrayList<>()));
     }
-  }
-
-  private CompletableFuture<Map<Long, String>> fetchDigests(
-      long nodeId, List<PlacedReplica> replicas) {
-    MetadataImage image = context.getImage();
-    Duration timeout = context.getRemainingTime();
-    ExecuteFragmentRequest.Builder fragment =
-        ExecuteFragmentRequest.newBuilder()
-            .setQueryId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-            .setPlan(createPlan(replicas))
-            .setOutput(Output.newBuilder().setStreamCount(1))
-            .setOutputBufferBytes(OUTPUT_BUFFER_BYTES)
-            .setTimeoutMillis(timeout.toMillis())
-            .setMemoryLimitBytes(FRAGMENT_MEMORY_BYTES);
-    StorageClient client = context.getCluster().storageClient();
-    FragmentPages.NodeCaller node =
-        request ->
-            client.call(
-                image.getNode(nodeId).getAddress(),
-                TrafficClass.QUERY,
-                image.newRequest(nodeId).mergeFrom(request.build()).build(),
-                timeout);
-    return FragmentPages.readAllBatches(fragment, node).thenApply(ConsistencyCheck::decodeDigests);
-  }
-
-  private static Map<Long, String> decodeDigests(List<ColumnBatch> batches) {
-    Map<Long, String> digestsByTabletId = new HashMap<>();
-    for (ColumnBatch encoded : batches) {
-      Batch batch = BatchCodec.decode(encoded, OUTPUT_TYPES);
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        digestsByTabletId.put(
-            batch.getColumn(0).getLong(row),
-            "%d rows, hash %016x"
-                .formatted(batch.getColumn(1).getLong(row), batch.getColumn(2).getLong(row)));
-      }
+    ReplicaDigests digests =
+        new ReplicaDigests(
+            context.getCluster().storageClient(),
+            context.getImage(),
+            table,
+            context.getRemainingTime());
+    for (var result : digests.fetchFindings(PlacedReplica.listReplicas(List.of(partition)))) {
+      Finding finding = context.awaitResult(result);
+      requireNonNull(resultsByTabletId.get(finding.tabletId())).findings().add(finding);
     }
-    return digestsByTabletId;
-  }
-
-  /** {@code SELECT tablet_id, COUNT(*), SUM(row hash) GROUP BY tablet_id}. */
-  private Plan createPlan(List<PlacedReplica> replicas) {
-    ScanReplicas.Builder scanned = ScanReplicas.newBuilder();
-    replicas.forEach(
-        placement ->
-            scanned
-                .addTabletIds(placement.tabletId())
-                .addReplicaIds(placement.replica().id())
-                .addVersions(placement.visibleVersion()));
-    // A DOUBLE sum may round differently after compaction (P4).
-    List<Column> columns =
-        table.definition().getColumnsList().stream()
-            .map(ColumnDefinition::getColumn)
-            .filter(
-                column ->
-                    column.getAggregation() != Aggregation.SUM
-                        || !Types.isFloatingPoint(column.getType()))
-            .toList();
-    List<Expr> hashes =
-        IntStream.range(0, columns.size())
-            .mapToObj(
-                index -> createHash(new Expr.ColumnReference(index, columns.get(index).getType())))
-            .toList();
-    return Plan.newBuilder()
-        .addScanReplicas(scanned)
-        .addNodes(
-            PlanNode.newBuilder()
-                .setScan(
-                    PlanNode.Scan.newBuilder().addAllColumns(columns).setIncludeTabletId(true)))
-        .addNodes(
-            PlanNode.newBuilder()
-                .addInputs(0)
-                .setProject(
-                    PlanNode.Project.newBuilder()
-                        .addExpressions(
-                            ExpressionCodec.encode(
-                                new Expr.ColumnReference(columns.size(), Types.BIGINT)))
-                        .addExpressions(
-                            ExpressionCodec.encode(combineHashes(hashes).castTo(HASH_SUM_TYPE)))))
-        .addNodes(
-            PlanNode.newBuilder()
-                .addInputs(1)
-                .setAggregate(
-                    PlanNode.Aggregate.newBuilder()
-                        .addGroupColumns(0)
-                        .addCalls(
-                            PlanNode.Aggregate.Call.newBuilder()
-                                .setFunction(PlanNode.Aggregate.Function.COUNT))
-                        .addCalls(
-                            PlanNode.Aggregate.Call.newBuilder()
-                                .setFunction(PlanNode.Aggregate.Function.SUM)
-                                .addArguments(1))))
-        .build();
-  }
-
-  /** A balanced tree stays within the protocol's depth limit for any number of columns. */
-  private static Expr combineHashes(List<Expr> hashes) {
-    if (hashes.size() == 1) {
-      return hashes.getFirst();
-    }
-    int middle = hashes.size() / 2;
-    return new Expr.Call(
-        "bit_xor",
-        Types.BIGINT,
-        List.of(
-            createHash(combineHashes(hashes.subList(0, middle))),
-            combineHashes(hashes.subList(middle, hashes.size()))));
-  }
-
-  private static Expr createHash(Expr value) {
-    return new Expr.Call(
-        "coalesce",
-        Types.BIGINT,
-        List.of(
-            new Expr.Call("hash64", Types.BIGINT, List.of(value)),
-            new Expr.Constant(Types.BIGINT, 0L)));
   }
 }

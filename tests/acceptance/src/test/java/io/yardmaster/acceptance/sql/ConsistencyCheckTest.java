@@ -1,5 +1,7 @@
 package io.yardmaster.acceptance.sql;
 
+import io.yardmaster.testing.MetricsPage;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
@@ -27,11 +29,48 @@ class ConsistencyCheckTest {
   /** Too many for the journal, so that the load is staged on the nodes. */
   private static final int ROW_COUNT = 20_000;
 
-  private final CoordinatorClient client = TestCluster.getShared().getClient(0);
+  private CoordinatorClient client = TestCluster.getShared().getClient(0);
   private final String database = TestDatabase.create().name();
 
   @Test
   void reportsAReplicaWithTheSameVersionAndRowCountButAnotherValue() throws IOException {
+    createInconsistentTable();
+
+    List<Map<String, String>> findings = client.executeSql("ADMIN CHECK TABLE " + database + ".t");
+
+    assertThat(findings).extracting(row -> row.get("Status")).containsExactly("INCONSISTENT");
+  }
+
+  @Test
+  @Tag("long")
+  void backgroundCheckRaisesAnAlertUntilTheTableIsTruncated() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .putCoordinatorSetting("replica_check_interval", "2s")
+            .start()) {
+      client = cluster.getClient(0);
+      client.executeSql("CREATE DATABASE " + database);
+
+      createInconsistentTable();
+      waitForAlertCount(1);
+
+      client.executeSql("TRUNCATE TABLE " + database + ".t FORCE");
+      waitForAlertCount(0);
+    }
+  }
+
+  private void waitForAlertCount(int expectedCount) {
+    Duration timeout = Duration.ofSeconds(30);
+    Polling.requireWithin(
+        timeout,
+        "alertCount=" + expectedCount,
+        () ->
+            MetricsPage.fetch(client, timeout).orElseThrow().sumValues("yardmaster_cluster_alerts", "")
+                == expectedCount);
+  }
+
+  private void createInconsistentTable() throws IOException {
     client.executeSql("CREATE TABLE " + database + ".t (n INT) DISTRIBUTED BY HASH(n) BUCKETS 1");
     waitForAllReplicas("Version = 1");
     Map<String, String> replica =
@@ -45,15 +84,11 @@ class ConsistencyCheckTest {
     stageOtherRows(replica, txnId);
     client.finishTwoPhaseLoad(database, txnId, "commit");
     waitForAllReplicas("Version = 2");
-
-    List<Map<String, String>> findings = client.executeSql("ADMIN CHECK TABLE " + database + ".t");
-
-    assertThat(findings).extracting(row -> row.get("Status")).containsExactly("INCONSISTENT");
   }
 
   @AfterEach
   void dropTheDamagedTable() {
-    client.executeSql("DROP DATABASE " + database + " FORCE");
+    TestCluster.getShared().getClient(0).executeSql("DROP DATABASE " + database + " FORCE");
   }
 
   /** Replaces what one replica has staged for {@code txnId}. */

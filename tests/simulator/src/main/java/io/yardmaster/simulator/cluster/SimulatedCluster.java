@@ -197,7 +197,7 @@ public final class SimulatedCluster implements NodeHost.Peers {
     return Stream.<Host>concat(coordinators.values().stream(), existingNodes.stream()).toList();
   }
 
-  Network getNetwork() {
+  public Network getNetwork() {
     return network;
   }
 

@@ -217,7 +217,8 @@ public final class ReplicaModel {
         info.addRowsetsBuilder()
             .setStartVersion(rowset.startVersion())
             .setEndVersion(rowset.endVersion())
-            .setTxnId(rowset.txnId());
+            .setTxnId(rowset.txnId())
+            .setRowCount(Rowset.countRows(rowset.items()));
       }
     }
     return request.getIncludeSchema() ? info.setSchema(definition.getSchema()) : info;

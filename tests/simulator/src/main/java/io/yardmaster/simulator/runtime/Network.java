@@ -3,7 +3,9 @@ package io.yardmaster.simulator.runtime;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Delays every message, so that messages overtake each other, and loses or duplicates some. */
 public final class Network {
@@ -13,6 +15,7 @@ public final class Network {
   private final Scheduler scheduler;
   private final Multiset<Link> blockedLinks = HashMultiset.create();
   private final Multiset<String> slowAddresses = HashMultiset.create();
+  private final Map<Link, Duration> delaysByLink = new HashMap<>();
   private double faultProbability;
 
   /** One direction between two addresses. */
@@ -39,6 +42,11 @@ public final class Network {
     return () -> slowAddresses.remove(address);
   }
 
+  /** Adds {@code delay} to every later message on {@code link}. */
+  public void delayLink(Link link, Duration delay) {
+    delaysByLink.put(link, delay);
+  }
+
   public boolean areConnected(String first, String second) {
     return !isBlocked(first, second) && !isBlocked(second, first);
   }
@@ -48,9 +56,11 @@ public final class Network {
   }
 
   public Duration drawLatency(String source, String destination) {
-    return slowAddresses.contains(source) || slowAddresses.contains(destination)
-        ? scheduler.drawDuration(10, 500)
-        : scheduler.drawDuration(0.1, 3);
+    Duration latency =
+        slowAddresses.contains(source) || slowAddresses.contains(destination)
+            ? scheduler.drawDuration(10, 500)
+            : scheduler.drawDuration(0.1, 3);
+    return latency.plus(delaysByLink.getOrDefault(new Link(source, destination), Duration.ZERO));
   }
 
   /** Schedules {@code delivery}, or returns false if the message is lost. */

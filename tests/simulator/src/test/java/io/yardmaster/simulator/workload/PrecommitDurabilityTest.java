@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.cluster.MasterClient;
-import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pre-committed load, whose staged rowsets cannot be cloned, while its replicas are lost. */
 class PrecommitDurabilityTest extends ScriptedFixture {
@@ -122,6 +124,21 @@ class PrecommitDurabilityTest extends ScriptedFixture {
     assertHealthyWithRowCount(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void discardedRowsDoNotReturnWithDiskThatHadPublishedThem(int laterLoadCount) {
+    commitWithOneCopy();
+    voters.getLast().backUpDisk();
+    loseLastCopy();
+    discardLostRows();
+    scheduler.runFor(SETTLE_TIME);
+    IntStream.range(0, laterLoadCount).forEach(_ -> assertLoadBecomesVisible());
+
+    restoreDisk(voters.getLast());
+
+    assertHealthyWithRowCount(1 + laterLoadCount);
+  }
+
   @Test
   void refusesToDiscardRowsThatAreNotLost() {
     assertThatThrownBy(this::discardLostRows).hasMessageContaining("state=PRECOMMITTED");
@@ -141,6 +158,10 @@ class PrecommitDurabilityTest extends ScriptedFixture {
 
   private void commitAndLoseLastCopy() {
     commitWithOneCopy();
+    loseLastCopy();
+  }
+
+  private void loseLastCopy() {
     voters.getLast().wipeDisk();
     for (NodeHost node : voters) {
       node.getProcess().kill();
@@ -151,9 +172,7 @@ class PrecommitDurabilityTest extends ScriptedFixture {
   }
 
   private void discardLostRows() {
-    getResult(
-        getMaster()
-            .executeAdminRequest(AdminRequest.newBuilder().setDiscardLostRowsTxnId(txnId).build()));
+    discardLostRows(txnId);
   }
 
   private void commitLoad() {

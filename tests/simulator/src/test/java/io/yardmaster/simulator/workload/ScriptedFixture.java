@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.RepairStatus;
 import io.yardmaster.common.Settings;
 import io.yardmaster.engine.vector.BatchBuilder;
@@ -17,6 +18,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.KeyModel;
@@ -57,14 +59,20 @@ abstract class ScriptedFixture {
 
   @BeforeEach
   void createTablet() {
-    voters = Stream.generate(this::addNode).limit(Scenario.REPLICATION_FACTOR).toList();
+    createTable(Scenario.REPLICATION_FACTOR, /* bucketCount= */ 1);
+    assertLoadBecomesVisible();
+  }
+
+  /** Adds {@code replicationFactor} nodes, and a table with one partition on them. */
+  void createTable(int replicationFactor, int bucketCount) {
+    voters = Stream.generate(this::addNode).limit(replicationFactor).toList();
     executeCommand(
         Command.newBuilder()
             .setCreateDatabase(Command.CreateDatabase.newBuilder().setName(Tables.DATABASE)));
-    executeCommand(
-        Command.newBuilder()
-            .setCreateTable(Tables.defineTable(TABLE, KeyModel.DUPLICATE, 1).removePartitions(1)));
-    assertLoadBecomesVisible();
+    Command.CreateTable.Builder table =
+        Tables.defineTable(TABLE, KeyModel.DUPLICATE, bucketCount).removePartitions(1);
+    table.getDefinitionBuilder().setReplicationFactor(replicationFactor);
+    executeCommand(Command.newBuilder().setCreateTable(table));
   }
 
   /** Most scripts use two-phase loads to leave rowsets staged, so none is journaled. */
@@ -121,10 +129,26 @@ abstract class ScriptedFixture {
   }
 
   void decommissionNode(NodeHost node) {
-    executeCommand(
-        Command.newBuilder()
-            .setDecommissionNodes(
-                Command.DecommissionNodes.newBuilder().addAddresses(node.getAddress())));
+    assertThat(getResult(startDecommission(node)).getErrorCode()).isEmpty();
+  }
+
+  CompletableFuture<Outcome> startDecommission(NodeHost node) {
+    return getServices()
+        .context()
+        .master()
+        .execute(
+            Command.newBuilder()
+                .setDecommissionNodes(
+                    Command.DecommissionNodes.newBuilder().addAddresses(node.getAddress()))
+                .build());
+  }
+
+  void discardLostRows(long txnId) {
+    getResult(
+        getServices()
+            .context()
+            .master()
+            .executeAdminRequest(AdminRequest.newBuilder().setDiscardLostRowsTxnId(txnId).build()));
   }
 
   /** Restarts every coordinator, so that only journaled state remains. */

@@ -1,0 +1,57 @@
+package io.yardmaster.master.placement;
+
+import io.yardmaster.cluster.proto.NodeStatus;
+import io.yardmaster.master.member.NodeMonitor;
+import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.master.term.Term;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The free space of the nodes' disks, less the clones that their heartbeats do not show yet. */
+final class DiskHeadroom {
+  /** After this time, a node is offered moves again: other tablets may be smaller. */
+  private static final Duration REFUSAL_RETENTION = Duration.ofMinutes(10);
+
+  private record Refusal(long sizeBytes, long timeNanos) {}
+
+  private final Term term;
+  private final NodeMonitor nodes;
+  private final Long2LongOpenHashMap reservedBytesByNodeId = new Long2LongOpenHashMap();
+  private final Map<Long, Refusal> refusalsByNodeId = new HashMap<>();
+
+  DiskHeadroom(Term term, NodeMonitor nodes) {
+    this.term = term;
+    this.nodes = nodes;
+  }
+
+  /** Returns the task to run at the end of the clone. */
+  Runnable reserveBytes(long nodeId, long sizeBytes) {
+    reservedBytesByNodeId.addTo(nodeId, sizeBytes);
+    return () ->
+        term.schedule(
+            term.getSetting(MasterSettings.HEARTBEAT_INTERVAL).multipliedBy(2),
+            () -> reservedBytesByNodeId.addTo(nodeId, -sizeBytes));
+  }
+
+  /** Returns whether the disk stays within {@code percent} with {@code sizeBytes} more. */
+  boolean hasRoom(long nodeId, long sizeBytes, int percent) {
+    NodeStatus status = nodes.getStatus(nodeId);
+    long usedBytes = status.getDiskTotalBytes() - status.getDiskAvailableBytes();
+    return (usedBytes + reservedBytesByNodeId.get(nodeId) + sizeBytes) * 100
+        <= status.getDiskTotalBytes() * percent;
+  }
+
+  void recordRefusal(long nodeId, long sizeBytes) {
+    refusalsByNodeId.put(nodeId, new Refusal(sizeBytes, term.nanoTime()));
+  }
+
+  /** Returns the size of the replica for which the node recently had no room, or 0. */
+  long getRefusedBytes(long nodeId) {
+    Refusal refusal = refusalsByNodeId.get(nodeId);
+    return refusal == null || term.hasElapsed(REFUSAL_RETENTION, refusal.timeNanos())
+        ? 0
+        : refusal.sizeBytes();
+  }
+}
