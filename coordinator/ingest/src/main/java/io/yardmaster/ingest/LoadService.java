@@ -31,6 +31,7 @@ import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.PartitionVersion;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
@@ -132,6 +133,11 @@ public final class LoadService {
           memory.release();
           metrics.recordLoad(context.loop().nanoTime() - startNanos, result, failure);
         });
+  }
+
+  /** Counts a load that failed before {@link #beginLoad} had returned. */
+  public void recordEarlyFailure(Duration duration) {
+    metrics.recordLoad(duration.toNanos(), /* result= */ null, /* failure= */ null);
   }
 
   /** Deletes the rows of the given partitions that satisfy {@code predicate} (W5). */

@@ -93,7 +93,10 @@ final class ActiveMaster {
                     .setJournalIndex(term.getImage().journalIndex())
                     .build());
     switch (record.getKindCase()) {
-      case COMMIT -> transactions.commit(record.getCommit(), callback);
+      case COMMIT ->
+          repairs.runCommit(
+              record.getCommit().getTableId(),
+              () -> transactions.commit(record.getCommit(), callback));
       case COMMIT_PRECOMMITTED ->
           transactions.commitPrecommitted(record.getCommitPrecommitted(), callback);
       case ABORT -> transactions.abort(record.getAbort(), callback);

@@ -93,6 +93,11 @@ public final class StreamLoader {
     return result.handle(execution::createReply);
   }
 
+  /** Counts a load that was refused before {@link #runLoad}. */
+  public void recordRefusal() {
+    loads.recordEarlyFailure(Duration.ZERO);
+  }
+
   private static final class Execution {
     private final StreamLoader loader;
     private final StreamLoadRequest request;
@@ -100,6 +105,7 @@ public final class StreamLoader {
     private final String label;
     private final RowReport report = new RowReport();
     private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private boolean hasBegun;
     private long beginMillis;
     private long readMillis;
     private long byteCount;
@@ -140,6 +146,7 @@ public final class StreamLoader {
               .setTwoPhase(options.twoPhase())
               .build();
       try (Load load = loader.loads.beginLoad(loadRequest)) {
+        hasBegun = true;
         beginMillis = stopwatch.elapsed().toMillis();
         load.setPrepareTime(stopwatch.elapsed());
         Optional<CompletableFuture<LoadResult>> earlierResult = load.endIfLabelTaken();
@@ -196,6 +203,9 @@ public final class StreamLoader {
 
     StreamLoadReply createReply(LoadResult result, @Nullable Throwable thrown) {
       YardmasterException failure = thrown == null ? null : YardmasterException.from(thrown);
+      if (!hasBegun) {
+        loader.loads.recordEarlyFailure(stopwatch.elapsed());
+      }
       if (failure != null && failure.getCode() == ErrorCode.INTERNAL_ERROR) {
         logger.error("Stream Load with label={} failed", label, failure);
       }

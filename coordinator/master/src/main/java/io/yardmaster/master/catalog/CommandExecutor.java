@@ -123,6 +123,7 @@ public final class CommandExecutor {
     CatalogConflicts.checkPrecommits(term.getImage(), preview.image());
     CatalogConflicts.checkRecovery(
         record.getCommand().getRecover(), term.getImage(), preview.image());
+    DecommissionCheck.checkRemainingNodes(record.getCommand(), preview.image(), nodes);
     CatalogLimits.Reservation reservation =
         limits.reserveCapacity(record.getCommand(), preview.image());
     proposeRecord(

@@ -1,6 +1,7 @@
 package io.yardmaster.master.repair;
 
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.protocol.ReplicaInfo;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -44,8 +45,15 @@ record ReportDifferences(
       for (int index = 0; index < replica.getStagedTxnIdsCount(); index++) {
         stagedTxnIds.add(replica.getStagedTxnIds(index));
       }
+      // Compaction would hide discarded rows on a returned disk before repair has seen them.
       if (replica.getRowsetCount() > 1
-          && replica.getCompactionLimit() < partition.getVisibleTabletVersion(bucket)) {
+          && replica.getCompactionLimit() < partition.getVisibleTabletVersion(bucket)
+          && partition
+              .layout()
+              .getTablet(bucket)
+              .findReplica(replica.getReplicaId())
+              .filter(Replica::isVoting)
+              .isPresent()) {
         uncompactableTablets.add(new TabletKey(partition.id(), bucket));
       }
     }

@@ -67,7 +67,7 @@ public final class MasterSettings {
           "max_replicas_per_node",
           100_000,
           1,
-          "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may exceed it.");
+          "Replicas on one node, including recycled ones, beyond which no partition is created. Repair may reach twice as many.");
 
   public static final Setting<Integer> MAX_PRECOMMITTED_ROWSETS_PER_NODE =
       Setting.ofInt(

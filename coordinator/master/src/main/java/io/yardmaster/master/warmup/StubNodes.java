@@ -22,7 +22,11 @@ final class StubNodes implements StorageClient {
   @Override
   public CompletableFuture<Reply> call(
       String address, TrafficClass trafficClass, Request request, Duration timeout) {
-    Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setEpoch(request.getEpoch()).setIncarnationId(ByteString.copyFromUtf8(address));
+    Reply.Builder reply =
+        Reply.newBuilder()
+            .setStatus(Status.OK)
+            .setEpoch(request.getEpoch())
+            .setIncarnationId(ByteString.copyFromUtf8(address));
     if (request.hasHeartbeat()) {
       answerHeartbeat(address, request.getHeartbeat(), reply);
     }

@@ -27,6 +27,11 @@ public record BasicAuthentication(Authenticator authenticator) {
   }
 
   public HttpRoute requireUser(AuthenticatedRoute route) {
+    return requireUser(route, () -> {});
+  }
+
+  /** Runs {@code refusalListener} if a call has credentials that are not accepted. */
+  public HttpRoute requireUser(AuthenticatedRoute route, Runnable refusalListener) {
     return call -> {
       List<String> credentials =
           call.findHeader("authorization")
@@ -43,6 +48,7 @@ public record BasicAuthentication(Authenticator authenticator) {
         call.authenticationListener().run();
         return runRoute(route, call, identity);
       } catch (YardmasterException e) {
+        refusalListener.run();
         return describeFailure(e).toFuture();
       }
     };

@@ -72,7 +72,8 @@ final class StreamLoadRoutes {
         new KafkaConnectorRoute(
             (body, isRepeated) ->
                 authentication.requireUser(
-                    (call, identity) -> runLoad(call, identity, body, isRepeated))));
+                    (call, identity) -> runLoad(call, identity, body, isRepeated),
+                    loader::recordRefusal)));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
 
@@ -81,6 +82,7 @@ final class StreamLoadRoutes {
     if (call.findHeader("content-length")
         .or(() -> call.findHeader("transfer-encoding"))
         .isEmpty()) {
+      loader.recordRefusal();
       // HTTP gives such a request an empty body, which would use up the label.
       throw new YardmasterException(
           ErrorCode.INVALID_ARGUMENT,

@@ -1,32 +1,15 @@
 package io.yardmaster.acceptance.issues;
 
-import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
-import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of its own for each test, whose nodes the test stops and replaces. */
 abstract class RepairFixture {
@@ -77,5 +60,4 @@ abstract class RepairFixture {
     Polling.requireWithin(
         TIMEOUT, "all nodes", () -> database.client().fetchHealth().onlineNodeCount() == nodeCount);
   }
-
 }

@@ -1,31 +1,14 @@
 package io.yardmaster.acceptance.issues;
 
-import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
-import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
-import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.yardmaster.cli.cluster.Directories;
-import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
-import io.yardmaster.testing.MetricsPage;
-import io.yardmaster.testing.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs by which repair does not restore a lost copy. */
@@ -54,5 +37,4 @@ class RepairKnownIssuesTest extends RepairFixture {
                 .as("%s", reply)
                 .containsExactly("40000"));
   }
-
 }

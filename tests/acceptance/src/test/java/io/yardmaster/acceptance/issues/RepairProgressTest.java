@@ -3,17 +3,13 @@ package io.yardmaster.acceptance.issues;
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
-import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.yardmaster.cli.cluster.Directories;
-import io.yardmaster.cli.cluster.LocalCluster;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.MetricsPage;
-import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,11 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow, full, dead or cut-off member blocks neither repair nor the other members. */
 @Tag("long")
@@ -130,9 +124,10 @@ class RepairProgressTest extends RepairFixture {
           return database
               .executeSql("ADMIN REPAIR TABLE t", "SHOW REPLICA STATUS FROM t")
               .toString()
-              .contains("CORRUPT");
+              .contains("BAD");
         });
-    Polling.requireWithin(TIMEOUT, "an alert", () -> sumMetric("yardmaster_cluster_alerts", "") > 0);
+    Polling.requireWithin(
+        TIMEOUT, "an alert", () -> fetchMetrics().sumValues("yardmaster_cluster_alerts") > 0);
     testCluster.destroyDisk(node);
     Directories.copyTree(backup, node.dataDirectory());
     restartNode(node);
@@ -157,7 +152,14 @@ class RepairProgressTest extends RepairFixture {
         assertThat(message).isEqualTo("OK");
       }
       assertThat(
-              Polling.waitUntil(REPAIR_TIMEOUT, () -> !followers.getFirst().client().isReady()))
+              Polling.waitUntil(
+                  REPAIR_TIMEOUT,
+                  () ->
+                      followers
+                          .getFirst()
+                          .client()
+                          .fetchText("/api/ready", TIMEOUT)
+                          .contains("cannot reach")))
           .as("the cut-off follower is not ready")
           .isTrue();
     }
@@ -174,9 +176,8 @@ class RepairProgressTest extends RepairFixture {
     assertThat(database.executeSql(query)).containsExactly("400000");
     List<Member> nodes = cluster.getNodes();
     try (var _ = testCluster.getNetwork().blockBothWays(nodes.subList(0, 1), nodes.subList(1, 2))) {
-      assertThat(
-                      database.trySql("SET query_timeout = 50, enable_result_cache = false", query))
-                  .containsExactly("400000");
+      assertThat(database.trySql("SET query_timeout = 50, enable_result_cache = false", query))
+          .containsExactly("400000");
     }
   }
 
@@ -192,8 +193,7 @@ class RepairProgressTest extends RepairFixture {
         "an emptied replica",
         () -> database.executeSql("SHOW REPLICA STATUS FROM t").toString().contains("CATCHING_UP"));
 
-    assertThat(database.executeSql("ADMIN CHECK TABLE t").toString())
-                .contains("INCOMPLETE");
+    assertThat(database.executeSql("ADMIN CHECK TABLE t").toString()).contains("INCOMPLETE");
   }
 
   @Test
@@ -227,7 +227,10 @@ class RepairProgressTest extends RepairFixture {
     assertThat(
             Polling.waitUntil(
                 Duration.ofSeconds(5),
-                () -> sumMetric("yardmaster_load_duration_seconds_count", "status=\"fail\"") == 3))
+                () ->
+                    fetchMetrics()
+                            .sumValues("yardmaster_load_duration_seconds_count", "status=\"fail\"")
+                        == 3))
         .isTrue();
   }
 
@@ -241,14 +244,17 @@ class RepairProgressTest extends RepairFixture {
     List<Member> nodes = cluster.getNodes();
     try (var _ = testCluster.getNetwork().blockBothWays(nodes.subList(0, 1), nodes.subList(1, 2))) {
       assertThat(
-              database.trySql("SET query_timeout = 50", "SELECT count(*) FROM t a JOIN t b USING (v)"))
+              database.trySql(
+                  "SET query_timeout = 50", "SELECT count(*) FROM t a JOIN t b USING (v)"))
           .containsExactly("400000");
     }
   }
 
   @Test
   void replacesDamagedReplicaThatNoQueryReads() throws IOException {
-    builder.putCoordinatorSetting("replica_check_interval", "2s").putNodeSetting("report_interval", "1s");
+    builder
+        .putCoordinatorSetting("replica_check_interval", "2s")
+        .putNodeSetting("report_interval", "1s");
     startCluster(3, CREATE_TABLE.formatted(1, 3), "INSERT INTO t VALUES (1, 'acknowledged')");
     String query = "SHOW REPLICA STATUS FROM t WHERE Version = 2 AND State = 'VOTING'";
     Polling.requireWithin(TIMEOUT, "three replicas", () -> database.executeSql(query).size() == 3);
@@ -263,7 +269,8 @@ class RepairProgressTest extends RepairFixture {
         "a new replica",
         () -> {
           List<String> replicas = database.executeSql(query + " AND Status = 'OK'");
-          return replicas.size() == 3 && !listReplicaIds(replicas).equals(listReplicaIds(originalReplicas));
+          return replicas.size() == 3
+              && !listReplicaIds(replicas).equals(listReplicaIds(originalReplicas));
         });
   }
 
@@ -271,8 +278,8 @@ class RepairProgressTest extends RepairFixture {
     return rows.stream().map(row -> row.split("\\|", -1)[1]).toList();
   }
 
-  private double sumMetric(String name, String labels) {
-    return MetricsPage.fetch(database.client(), TIMEOUT).orElseThrow().sumValues(name, labels);
+  private MetricsPage fetchMetrics() {
+    return MetricsPage.fetch(database.client(), TIMEOUT).orElseThrow();
   }
 
   private void restartWithDamagedRow(Member node) throws IOException {

@@ -1,7 +1,5 @@
 package io.yardmaster.acceptance.sql;
 
-import io.yardmaster.testing.MetricsPage;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
@@ -15,6 +13,7 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
+import io.yardmaster.testing.MetricsPage;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ConsistencyCheckTest {
@@ -66,7 +66,7 @@ class ConsistencyCheckTest {
         timeout,
         "alertCount=" + expectedCount,
         () ->
-            MetricsPage.fetch(client, timeout).orElseThrow().sumValues("yardmaster_cluster_alerts", "")
+            MetricsPage.fetch(client, timeout).orElseThrow().sumValues("yardmaster_cluster_alerts")
                 == expectedCount);
   }
 

@@ -360,7 +360,7 @@ class PersistentFaultTest extends ScriptedFixture {
   private void restoreFirstVoter(int replicationFactor) {
     voters.getFirst().restoreDisk();
     voters.getFirst().startIfDead();
-    scheduler.runFor(REPAIR_TIMEOUT);
+    scheduler.runFor(GRACE_PERIOD);
 
     assertLoadBecomesVisible();
     assertThat(countVisibleRows()).hasSize(replicationFactor).containsOnly(2);
