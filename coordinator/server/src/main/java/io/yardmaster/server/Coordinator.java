@@ -48,6 +48,7 @@ import io.yardmaster.server.monitoring.MonitoringRoutes;
 import io.yardmaster.server.mysql.MysqlServer;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.statement.SessionManager;
+import io.yardmaster.statement.read.BackgroundReplicaCheck;
 import io.yardmaster.statement.security.Authenticator;
 import io.yardmaster.statement.security.SecuritySettings;
 import io.yardmaster.statement.session.StatementSettings;
@@ -244,6 +245,7 @@ public final class Coordinator implements AutoCloseable {
     new ConsoleRoutes(cluster, sessions).addRoutes(router, authentication);
 
     removalHandler.registerMethods(cluster);
+    addComponent(BackgroundReplicaCheck.start(cluster));
 
     awaitWarmUp(cluster, sessions);
     ConnectionLimiter mysqlConnections =
