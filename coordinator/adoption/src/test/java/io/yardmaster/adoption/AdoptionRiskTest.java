@@ -1,4 +1,5 @@
 package io.yardmaster.adoption;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 
 import static io.yardmaster.adoption.legacy.LegacyCoordinator.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +87,17 @@ class AdoptionRiskTest {
     findLastLine(editor, "partition", "table_id", table).put("drop_time_millis", 1);
 
     assertFinding(editor, "RISK RESTORED_PARTITION.*'staging'.*label=fix");
+  }
+
+  @Test
+  void reportsAnUnusualBucketOrderOfTabletsWithOnlyStagedRows() throws IOException {
+    LegacyTable table = createTable("reversed", 1);
+    fixture.legacy.precommitTransaction(fixture.stageRows(table, "first", fixture.createRows(table, 5)));
+    ManifestEditor editor = exportManifest();
+    ArrayNode tablets = findLastLine(editor, "partition", "table_id", table).withArray("tablets");
+    tablets.add(tablets.remove(0));
+
+    assertFinding(editor, "RISK UNSAMPLED_ROWS.*'reversed'");
   }
 
   private LegacyTable createTable(String name, int partitionCount) {
