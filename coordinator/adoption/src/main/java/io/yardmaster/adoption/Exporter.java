@@ -1,6 +1,7 @@
 package io.yardmaster.adoption;
 
 import io.yardmaster.adoption.check.ExportCheck;
+import io.yardmaster.adoption.manifest.ManifestReader;
 import io.yardmaster.adoption.manifest.ManifestWriter;
 import io.yardmaster.adoption.tier.Progress;
 import io.yardmaster.adoption.tier.StorageTier;
@@ -9,6 +10,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +54,7 @@ public record Exporter(Progress progress) {
             ErrorCode.OBJECT_NOT_FOUND,
             "The journal has no storage nodes, so there is nothing to export");
       }
+      checkReplacedBackup(file, image);
       writer.writeImage(image);
       progress.printStep("Exporting the labels");
       long labelCount = 0;
@@ -75,6 +78,23 @@ public record Exporter(Progress progress) {
           image.journalIndex(),
           image.epoch(),
           image.cluster().getMasterAddress());
+    }
+  }
+
+  /** After the loss of the journal, a new cluster at the same addresses has another id. */
+  private static void checkReplacedBackup(Path file, MetadataImage image) throws IOException {
+    if (Files.notExists(file)) {
+      return;
+    }
+    long clusterId = image.cluster().getClusterId();
+    try (ManifestReader reader = new ManifestReader(file)) {
+      long listedId = reader.findClusterId().orElse(clusterId);
+      if (listedId != clusterId) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "%s is the backup of cluster_id=%d, and this cluster has cluster_id=%d. Recover from it, or move it away"
+                .formatted(file, listedId, clusterId));
+      }
     }
   }
 }

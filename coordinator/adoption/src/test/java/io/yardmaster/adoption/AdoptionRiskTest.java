@@ -1,9 +1,9 @@
 package io.yardmaster.adoption;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 
 import static io.yardmaster.adoption.legacy.LegacyCoordinator.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyTable;
 import io.yardmaster.adoption.legacy.LegacyTransaction;
@@ -92,7 +92,8 @@ class AdoptionRiskTest {
   @Test
   void reportsAnUnusualBucketOrderOfTabletsWithOnlyStagedRows() throws IOException {
     LegacyTable table = createTable("reversed", 1);
-    fixture.legacy.precommitTransaction(fixture.stageRows(table, "first", fixture.createRows(table, 5)));
+    fixture.legacy.precommitTransaction(
+        fixture.stageRows(table, "first", fixture.createRows(table, 5)));
     ManifestEditor editor = exportManifest();
     ArrayNode tablets = findLastLine(editor, "partition", "table_id", table).withArray("tablets");
     tablets.add(tablets.remove(0));

@@ -56,7 +56,9 @@ class ChangedNodeRecoveryTest {
     fixture.cluster.startMember(firstNode);
     fixture.getClient().executeSql("ALTER SYSTEM ADD BACKEND '%s'".formatted(firstNode.address()));
     Polling.requireWithin(
-        TIMEOUT, "the node to register", () -> fixture.getClient().fetchHealth().onlineNodeCount() == 4);
+        TIMEOUT,
+        "the node to register",
+        () -> fixture.getClient().fetchHealth().onlineNodeCount() == 4);
 
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
@@ -85,7 +87,11 @@ class ChangedNodeRecoveryTest {
     Polling.requireWithin(
         TIMEOUT,
         "all nodes to be fenced",
-        () -> fixture.runCommand("adopt fence --manifest " + manifestFile).output().contains("Fenced 4"));
+        () ->
+            fixture
+                .runCommand("adopt fence --manifest " + manifestFile)
+                .output()
+                .contains("Fenced 4"));
     String command = "adopt run --recover --manifest " + manifestFile;
     assertRefused(fixture.runCommand(command), "DROPPED_PARTITION");
     fixture.runCommand(command + " --accept DROPPED_PARTITION").requireSuccess();

@@ -28,7 +28,9 @@ class RecoveredStateTest {
       " DISTRIBUTED BY HASH(k) BUCKETS 2 PROPERTIES ('replication_num' = '1')";
 
   private CutOverFixture fixture;
-  private JsonNode updateReply; private JsonNode temporaryReply; private ProgramResult checkResult;
+  private JsonNode updateReply;
+  private JsonNode temporaryReply;
+  private ProgramResult checkResult;
   private ProgramResult foreignExportResult;
 
   @BeforeAll
@@ -45,7 +47,8 @@ class RecoveredStateTest {
         "INSERT INTO freight.unchanged VALUES ('2027-01-01 10:00:00.400', 2)");
 
     fixture.testCluster.replaceCoordinators();
-    executeSql("ALTER SYSTEM ADD BACKEND '%s'".formatted(fixture.cluster.getNodes().getFirst().address()));
+    executeSql(
+        "ALTER SYSTEM ADD BACKEND '%s'".formatted(fixture.cluster.getNodes().getFirst().address()));
     Path copyFile = Files.copy(manifestFile, fixture.resolveFile("copy.jsonl"));
     foreignExportResult = fixture.runCommand("export --output " + copyFile);
 
@@ -57,7 +60,8 @@ class RecoveredStateTest {
         .forEach(line -> line.put("ddl", line.get("ddl").asText().replace("\"-300\"", "\"-3\"")));
     checkResult =
         fixture.runCommand(
-            "adopt check --recover --manifest " + editor.writeFile(fixture.resolveFile("short.jsonl")));
+            "adopt check --recover --manifest "
+                + editor.writeFile(fixture.resolveFile("short.jsonl")));
     String options =
         checkResult
             .output()
@@ -78,9 +82,11 @@ class RecoveredStateTest {
         "CREATE TABLE freight.scans (k INT)" + LAYOUT,
         "CREATE TABLE freight.scans_copy LIKE freight.scans",
         "CREATE TABLE freight.truncated LIKE freight.scans",
-        "CREATE TABLE freight.parcels (k INT, weight INT NOT NULL, status INT) UNIQUE KEY(k)" + LAYOUT,
+        "CREATE TABLE freight.parcels (k INT, weight INT NOT NULL, status INT) UNIQUE KEY(k)"
+            + LAYOUT,
         "INSERT INTO freight.parcels VALUES (1, 10, 0)",
-        "CREATE TABLE freight.daily (k INT) PARTITION BY RANGE(k) (PARTITION p VALUES LESS THAN (10))" + LAYOUT,
+        "CREATE TABLE freight.daily (k INT) PARTITION BY RANGE(k) (PARTITION p VALUES LESS THAN (10))"
+            + LAYOUT,
         "INSERT INTO freight.daily VALUES (9)",
         "ALTER TABLE freight.daily ADD TEMPORARY PARTITION fix VALUES LESS THAN (10)",
         "CREATE TABLE freight.widened (k DATETIME, v INT) UNIQUE KEY(k)" + LAYOUT,
@@ -92,13 +98,19 @@ class RecoveredStateTest {
         """
             .formatted(oldDay),
         "INSERT INTO freight.retained VALUES ('%s')".formatted(oldDay.minusDays(1)));
-temporaryReply = loadRows("daily", Map.of("temporary_partitions", "fix", "two_phase_commit", "true"), "2");
-updateReply = loadRows("parcels", Map.of("partial_columns", "true", "columns", "k,status", "two_phase_commit", "true"), "1\t9");
+    temporaryReply =
+        loadRows("daily", Map.of("temporary_partitions", "fix", "two_phase_commit", "true"), "2");
+    updateReply =
+        loadRows(
+            "parcels",
+            Map.of("partial_columns", "true", "columns", "k,status", "two_phase_commit", "true"),
+            "1\t9");
     Stream.of(
             loadRows("scans", Map.of("label", "inherited"), "1"),
             loadRows("truncated", Map.of("label", "truncated"), "1"),
             loadRows("daily", Map.of("label", "visible", "temporary_partitions", "fix"), "1"),
-temporaryReply, updateReply)
+            temporaryReply,
+            updateReply)
         .forEach(reply -> assertStatus(reply, "Success"));
     executeSql(
         "TRUNCATE TABLE freight.truncated",
@@ -115,7 +127,8 @@ temporaryReply, updateReply)
   void swappedTableKeepsItsInheritedLabels() {
     executeSql("DROP TABLE freight.scans_copy FORCE", "CLEAN LABEL FROM freight");
 
-    assertThat(loadRows("scans", Map.of("label", "inherited"), "1").path("ExistingJobStatus").asText())
+    assertThat(
+            loadRows("scans", Map.of("label", "inherited"), "1").path("ExistingJobStatus").asText())
         .isEqualTo("FINISHED");
   }
 
@@ -166,11 +179,19 @@ temporaryReply, updateReply)
   @Test
   void exportOfAnotherClusterDoesNotReplaceABackup() {
     assertRefused(foreignExportResult, "is the backup of cluster_id=");
-    assertThat(fixture.resolveFile("copy.jsonl")).hasSameBinaryContentAs(fixture.resolveFile("backup.jsonl"));
+    assertThat(fixture.resolveFile("copy.jsonl"))
+        .hasSameBinaryContentAs(fixture.resolveFile("backup.jsonl"));
   }
 
   private void commitLoad(JsonNode precommitReply) {
- assertThat(fixture.getClient().finishTwoPhaseLoad("freight", precommitReply.path("TxnId").asLong(), "commit").path("state").asText()).isEqualTo("VISIBLE"); }
+    assertThat(
+            fixture
+                .getClient()
+                .finishTwoPhaseLoad("freight", precommitReply.path("TxnId").asLong(), "commit")
+                .path("state")
+                .asText())
+        .isEqualTo("VISIBLE");
+  }
 
   private JsonNode loadRows(String tableName, Map<String, String> headers, String body) {
     return fixture.getClient().sendStreamLoad("freight", tableName, headers, body);

@@ -26,7 +26,10 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.BeginEpoch;
+import io.yardmaster.metadata.proto.ExportedLabels;
+import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.Status;
@@ -68,6 +71,7 @@ public final class Master implements LeadershipListener {
 
   /** Starts both the master and the client side of one coordinator. Closing the loop stops them. */
   public static ClusterContext start(MasterEnvironment environment, BooleanSupplier isServing) {
+    checkBootstrapSettings(environment.settings());
     Master master = new Master(environment);
     master.register(MasterMethods.PROPOSE, ActiveMaster::propose);
     master.register(MasterMethods.AWAIT_VISIBLE, ActiveMaster::awaitVisible);
@@ -115,6 +119,17 @@ public final class Master implements LeadershipListener {
             environment.stateMachine().getChanges());
     new ConnectionWarmer(cluster, loop).start();
     return cluster;
+  }
+
+  private static void checkBootstrapSettings(Settings settings) {
+    int level = settings.get(MasterSettings.BOOTSTRAP_FEATURE_LEVEL);
+    if (settings.get(MasterSettings.BOOTSTRAP_FOR_ADOPTION)
+        && level < Feature.AWAITED_ADOPTION.getLevel()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_SETTING,
+          "bootstrap_for_adoption needs bootstrap_feature_level=%d, but it is %d"
+              .formatted(Feature.AWAITED_ADOPTION.getLevel(), level));
+    }
   }
 
   @Override
@@ -180,6 +195,13 @@ public final class Master implements LeadershipListener {
     if (isNewCluster && bootstrapLevel > FeatureLevel.LOWEST) {
       // It shares the entry of BeginEpoch, so no failover can separate them.
       newTerm.propose(JournalRecord.newBuilder().setRaiseFeatureLevel(bootstrapLevel), _ -> {});
+    }
+    if (isNewCluster && newTerm.getSetting(MasterSettings.BOOTSTRAP_FOR_ADOPTION)) {
+      ImportStep.Builder step =
+          ImportStep.newBuilder()
+              .setClusterId(MetadataImage.AWAITED_CLUSTER_ID)
+              .setLabels(ExportedLabels.getDefaultInstance());
+      newTerm.propose(JournalRecord.newBuilder().setImportStep(step), _ -> {});
     }
   }
 

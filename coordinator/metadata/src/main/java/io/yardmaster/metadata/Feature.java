@@ -96,6 +96,10 @@ public enum Feature {
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2),
 
+  /** A journal that awaits an adoption is bound to no tier yet, and the first import binds it. */
+  AWAITED_ADOPTION(3),
+  /** Manifests of version 3, and imported labels that say whether DDL has removed their rows. */
+  MANIFEST_VERSION_3(3),
   /** A new user has an id, to which its sessions and incidents belong. */
   ACCOUNT_IDS(3),
 

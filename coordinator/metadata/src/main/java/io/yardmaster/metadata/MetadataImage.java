@@ -43,6 +43,9 @@ public record MetadataImage(
     PSortedMap<Long, UnfinishedTransaction> unfinishedTransactions,
     PSortedMap<String, IdBlock> idBlocks) {
 
+  /** Stands for the tier of an adoption that has not begun ({@link Feature#AWAITED_ADOPTION}). */
+  public static final long AWAITED_CLUSTER_ID = -1;
+
   public static final MetadataImage EMPTY =
       new MetadataImage(
           0,
@@ -88,6 +91,20 @@ public record MetadataImage(
    */
   public boolean isCutOverFinal() {
     return cluster.getManifestDigest().isEmpty() || cluster.getCutOverFinal();
+  }
+
+  /** Returns whether the catalog is incomplete until {@code adopt run} has ended. */
+  public boolean awaitsAdoption() {
+    return cluster.getImportingClusterId() != 0;
+  }
+
+  /** Throws {@code UNAVAILABLE}, which clients retry, while {@link #awaitsAdoption} holds. */
+  public void requireNoPendingAdoption() {
+    if (awaitsAdoption()) {
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE,
+          "The cluster awaits its adoption. Retry once `yardmaster adopt run` has ended");
+    }
   }
 
   /** Returns whether a new partition may get a version counter for each tablet. */

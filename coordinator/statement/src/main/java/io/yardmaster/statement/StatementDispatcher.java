@@ -15,9 +15,12 @@ import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlParser.AccountStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.AlterTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CatalogStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.ClusterStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.CreateViewStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.DeleteStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.DropRoleContext;
+import io.yardmaster.sql.grammar.SqlParser.DropUserContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.StandaloneStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.UpdateStatementContext;
@@ -72,6 +75,17 @@ final class StatementDispatcher {
   }
 
   StatementResult executeStatement(StatementContext context, ResultSink sink) {
+    try {
+      return dispatchStatement(context, sink);
+    } catch (YardmasterException e) {
+      if (e.getCode() == ErrorCode.DATABASE_NOT_FOUND) {
+        context.getImageWithoutBarrier().requireNoPendingAdoption();
+      }
+      throw e;
+    }
+  }
+
+  private StatementResult dispatchStatement(StatementContext context, ResultSink sink) {
     if (context.getText().parameterCount() != context.getParameters().size()) {
       throw new YardmasterException(
           ErrorCode.SYNTAX_ERROR, "The parameter marker ? is valid only in a prepared statement");
@@ -111,7 +125,21 @@ final class StatementDispatcher {
       return StatementResult.EMPTY;
     }
     context.beginWrite();
+    if (!isClusterSetup(statement.writeStatement())) {
+      context.getImageWithoutBarrier().requireNoPendingAdoption();
+    }
     return executeWrite(statement.writeStatement(), context);
+  }
+
+  /**
+   * Any other write could succeed, with IF EXISTS, without the effect that an adoption then undoes.
+   */
+  private static boolean isClusterSetup(WriteStatementContext statement) {
+    return switch (statement.getChild(0)) {
+      case DropUserContext _, DropRoleContext _ -> false;
+      case AccountStatementContext _, ClusterStatementContext _ -> true;
+      default -> false;
+    };
   }
 
   /** Checks a statement without running it. Only the columns of a query are known in advance. */

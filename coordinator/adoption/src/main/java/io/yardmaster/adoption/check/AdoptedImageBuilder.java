@@ -17,13 +17,16 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.StagedAcknowledgments;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StagedReplicas;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.RowsetInfo;
 import java.util.HashMap;
@@ -71,7 +74,10 @@ final class AdoptedImageBuilder {
       transactions =
           transactions.plus(
               transaction.getStatus().getTxnId(),
-              transaction.toBuilder().setStaged(describeStagedReplicas(transaction)).build());
+              transaction.toBuilder()
+                  .setStatus(assumeKeyConflicts(transaction.getStatus()))
+                  .setStaged(describeStagedReplicas(transaction))
+                  .build());
     }
     return new MetadataImage(
         0,
@@ -82,6 +88,19 @@ final class AdoptedImageBuilder {
         partitions,
         transactions,
         TreePMap.empty());
+  }
+
+  /** No manifest says whether a write deletes keys or needs them to exist, so it may do both. */
+  private TransactionStatus assumeKeyConflicts(TransactionStatus status) {
+    if (manifest.catalog().tables().get(status.getTableId()) instanceof Table table
+        && table.definition().getKeyModel() == KeyModel.UNIQUE) {
+      TransactionStatus.Builder conflicting = status.toBuilder();
+      conflicting
+          .getPartitionsBuilderList()
+          .forEach(write -> write.setDeletesKeys(true).setKeysReadIndex(1));
+      return conflicting.build();
+    }
+    return status;
   }
 
   private ClusterState buildClusterState(Iterable<StoredReplica> allReplicas) {

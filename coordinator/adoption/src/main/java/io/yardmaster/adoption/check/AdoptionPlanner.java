@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.manifest.ManifestReader;
 import io.yardmaster.adoption.tier.Fence;
@@ -28,6 +29,7 @@ import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.statement.security.CredentialCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,12 +47,18 @@ public final class AdoptionPlanner {
   private final StorageTier tier;
   private final Fence fence;
   private final CredentialCodec credentialCodec;
+  private final ZoneId defaultZone;
   private final boolean recover;
   private final List<Finding> findings = new ArrayList<>();
 
   /** With {@code recover}, versions and placement come from the nodes. */
   public AdoptionPlanner(
-      StorageTier tier, Fence fence, CredentialCodec credentialCodec, boolean recover) {
+      StorageTier tier,
+      Fence fence,
+      CredentialCodec credentialCodec,
+      ZoneId defaultZone,
+      boolean recover) {
+    this.defaultZone = defaultZone;
     this.tier = tier;
     this.fence = fence;
     this.credentialCodec = credentialCodec;
@@ -67,7 +75,9 @@ public final class AdoptionPlanner {
       checkFence(probe);
       Map<Long, List<StoredReplica>> replicas =
           new ReplicaLister(tier, listed).listReplicas(probe.nodes());
-      MetadataImage manifest = removeInferredKeys(listed, replicas);
+      MetadataImage manifest =
+          removeInferredKeys(
+              NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas);
 
       tier.progress().printStep("Comparing the replicas with the manifest");
       Set<Long> reachedNodeIds =
@@ -83,6 +93,14 @@ public final class AdoptionPlanner {
           .transactions()
           .forEach(transaction -> checkPrecommit(manifest.catalog(), target, transaction));
       Set<Long> committedTxnIds = target.getCommittedTxnIds();
+      Set<Long> listedTxnIds =
+          Set.copyOf(Sets.union(committedTxnIds, manifest.unfinishedTransactions().keySet()));
+      target
+          .partitions()
+          .values()
+          .forEach(
+              observed ->
+                  RoutingCheck.checkStagedRows(observed, listedTxnIds).ifPresent(findings::add));
       Maps.filterKeys(replicas, id -> !manifest.partitions().containsKey(id))
           .forEach((id, stored) -> reportUnknownPartition(id, stored, committedTxnIds));
       Catalog catalog = checkSchemas(manifest.catalog(), target, fence.getEpoch(probe));
@@ -144,7 +162,8 @@ public final class AdoptionPlanner {
     Map<Long, ObservedPartition> partitions = new TreeMap<>();
     for (Partition listed : manifest.partitions().values()) {
       List<StoredReplica> replicas = replicasByPartition.getOrDefault(listed.id(), List.of());
-      Partition partition = recover ? PlacementRecovery.recoverLayout(listed, replicas) : listed;
+      Partition partition =
+          recover ? PlacementRecovery.recoverLayout(listed, replicas, reachedNodeIds) : listed;
       partitions.put(
           listed.id(),
           ObservedPartition.joinReplicas(manifest.getTableOf(listed), partition, replicas));
@@ -153,21 +172,9 @@ public final class AdoptionPlanner {
     if (!recover) {
       return target;
     }
-    partitions.values().forEach(observed -> checkDroppedPartition(manifest.catalog(), observed));
+    new LaterChangeCheck(tier, manifest.catalog(), defaultZone, findings)
+        .checkPartitions(partitions);
     return new VersionRecovery(target, reachedNodeIds, findings).recoverState();
-  }
-
-  /** A later load means that the partition was recovered, or was temporary and may be installed. */
-  private void checkDroppedPartition(Catalog catalog, ObservedPartition observed) {
-    boolean isDropped =
-        catalog.recycleBin().containsKey(observed.partition().id())
-            || catalog.findTable(observed.table().id()).isEmpty();
-    if (isDropped && observed.hasLaterVersion()) {
-      findings.add(
-          Kind.RESTORED_PARTITION.createFinding(
-              "%s is dropped or temporary in the manifest, and its later loads would be purged with it",
-              observed));
-    }
   }
 
   /** Repair deletes the voting replicas above the factor in the table's {@code ddl}. */

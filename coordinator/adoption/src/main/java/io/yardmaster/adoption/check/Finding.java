@@ -24,15 +24,20 @@ public record Finding(Kind kind, String message) {
     UNKNOWN_PARTITION(Severity.RISK),
     DROPPED_PARTITION(Severity.RISK),
     RESTORED_PARTITION(Severity.RISK),
+    EXPIRED_PARTITION(Severity.RISK),
+    WIDENED_COLUMN(Severity.RISK),
     TOO_FEW_REPLICAS(Severity.RISK),
     SURPLUS_REPLICAS(Severity.RISK),
     AMBIGUOUS_TRANSACTION(Severity.RISK),
     UNSAMPLED_NODE(Severity.RISK),
+    UNSAMPLED_ROWS(Severity.RISK),
     EMPTY_PASSWORD(Severity.RISK),
     UNREACHED_NODE(Severity.NOTICE),
     NEEDS_REPAIR(Severity.NOTICE),
     UNLISTED_REPLICA(Severity.NOTICE),
     UNLISTED_TRANSACTION(Severity.NOTICE),
+    UNSAMPLED_VALUES(Severity.NOTICE),
+    LOST_LABELS(Severity.NOTICE),
     LOST_PRECOMMIT(Severity.NOTICE);
 
     private final Severity severity;

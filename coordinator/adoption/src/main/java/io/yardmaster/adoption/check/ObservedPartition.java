@@ -22,13 +22,14 @@ import java.util.stream.Stream;
  *
  * @param usableReplicas by bucket: those that are placed, and neither corrupt nor quarantined
  * @param unplacedReplicas those that the partition's layout lacks
+ * @param hasOnlyLeftovers whether all stored replicas, if there are any, are placed as quarantined
  */
 public record ObservedPartition(
     Table table,
     Partition partition,
     List<List<StoredReplica>> usableReplicas,
     List<StoredReplica> unplacedReplicas,
-    int storedReplicaCount) {
+    boolean hasOnlyLeftovers) {
 
   static ObservedPartition joinReplicas(
       Table table, Partition partition, List<StoredReplica> replicas) {
@@ -40,6 +41,7 @@ public record ObservedPartition(
       usableReplicas.add(new ArrayList<>(layout.getReplicationFactor()));
     }
     List<StoredReplica> unplacedReplicas = new ArrayList<>();
+    int quarantinedCount = 0;
     for (StoredReplica replica : replicas) {
       int bucket = bucketsByTablet.getOrDefault(replica.info().getTabletId(), -1);
       int slot = bucket < 0 ? -1 : layout.findSlot(bucket, replica.node().id());
@@ -47,12 +49,14 @@ public record ObservedPartition(
           || layout.getReplicaId(slot) != replica.info().getReplicaId()
           || partition.getStoragePartitionId(bucket) != replica.info().getPartitionId()) {
         unplacedReplicas.add(replica);
-      } else if (layout.isWritable(slot) && !replica.info().getCorrupt()) {
+      } else if (!layout.isWritable(slot)) {
+        quarantinedCount++;
+      } else if (!replica.info().getCorrupt()) {
         usableReplicas.get(bucket).add(replica);
       }
     }
     return new ObservedPartition(
-        table, partition, usableReplicas, unplacedReplicas, replicas.size());
+        table, partition, usableReplicas, unplacedReplicas, quarantinedCount == replicas.size());
   }
 
   public Stream<StoredReplica> streamUsableReplicas() {
@@ -156,7 +160,7 @@ public record ObservedPartition(
                 partition.statistics())
             .withCounters(counters, counters);
     return new ObservedPartition(
-        table, changed, usableReplicas, unplacedReplicas, storedReplicaCount);
+        table, changed, usableReplicas, unplacedReplicas, hasOnlyLeftovers);
   }
 
   @Override

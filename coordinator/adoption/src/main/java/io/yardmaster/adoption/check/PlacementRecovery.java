@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.check;
 
+import com.google.common.collect.Sets;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -11,6 +12,7 @@ import io.yardmaster.protocol.ReplicaInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,7 +21,8 @@ final class PlacementRecovery {
   private PlacementRecovery() {}
 
   /** A partition without tablets gets those on the nodes, whose ids ascend in bucket order. */
-  static Partition recoverLayout(Partition partition, List<StoredReplica> replicas) {
+  static Partition recoverLayout(
+      Partition partition, List<StoredReplica> replicas, Set<Long> reachedNodeIds) {
     Map<Long, List<StoredReplica>> replicasByTablet =
         replicas.stream().collect(Collectors.groupingBy(replica -> replica.info().getTabletId()));
     List<Tablet> listedTablets =
@@ -39,9 +42,60 @@ final class PlacementRecovery {
                         listedTablets.get(bucket),
                         replicasByTablet.getOrDefault(listedTablets.get(bucket).id(), List.of())))
             .toList();
+    if (isPurged(partition, replicasByTablet, reachedNodeIds)) {
+      tablets =
+          tablets.stream()
+              .map(
+                  tablet ->
+                      quarantineLeftovers(
+                          tablet, replicasByTablet.getOrDefault(tablet.id(), List.of())))
+              .toList();
+    }
     return recoverCounters(partition, tablets, replicas)
         .withDefinition(partition.definition().toBuilder().setBucketCount(tablets.size()).build())
         .withLayout(new TabletLayout(0, partition.layout().getReplicationFactor(), tablets));
+  }
+
+  /**
+   * Returns whether only nodes that missed a purge can have the replicas: a majority of each
+   * tablet's nodes answer without one, and some tablet has none that reaches the visible version.
+   */
+  private static boolean isPurged(
+      Partition partition,
+      Map<Long, List<StoredReplica>> replicasByTablet,
+      Set<Long> reachedNodeIds) {
+    TabletLayout layout = partition.layout();
+    boolean isIncomplete = false;
+    for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
+      List<StoredReplica> stored =
+          replicasByTablet.getOrDefault(layout.getTabletId(bucket), List.of());
+      Set<Long> emptyNodeIds =
+          Sets.difference(
+              reachedNodeIds,
+              stored.stream().map(replica -> replica.node().id()).collect(Collectors.toSet()));
+      if (stored.size() >= layout.getMajority(bucket)
+          || !layout.hasMajority(bucket, slot -> emptyNodeIds.contains(layout.getNodeId(slot)))) {
+        return false;
+      }
+      long version = partition.getVisibleTabletVersion(bucket);
+      isIncomplete |=
+          version > Partition.INITIAL_VERSION
+              && stored.stream()
+                  .allMatch(replica -> replica.info().getContiguousVersion() < version);
+    }
+    return isIncomplete;
+  }
+
+  private static Tablet quarantineLeftovers(Tablet tablet, List<StoredReplica> leftovers) {
+    return new Tablet(
+        tablet.id(),
+        tablet.replicas().stream()
+            .map(
+                replica ->
+                    leftovers.stream().anyMatch(stored -> stored.node().id() == replica.nodeId())
+                        ? replica.withState(ReplicaState.QUARANTINED)
+                        : replica)
+            .toList());
   }
 
   /**

@@ -2,43 +2,35 @@ package io.yardmaster.adoption.check;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.yardmaster.adoption.check.Finding.Kind;
-import io.yardmaster.adoption.tier.ReachedNode;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.adoption.tier.StoredReplica;
-import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.Tablet;
 import io.yardmaster.protocol.Column;
-import io.yardmaster.protocol.ColumnBatch;
-import io.yardmaster.protocol.DataType;
-import io.yardmaster.protocol.ExecuteFragmentRequest;
-import io.yardmaster.protocol.Plan;
-import io.yardmaster.protocol.PlanNode;
-import io.yardmaster.protocol.ReplicaInfo;
-import io.yardmaster.rpc.FragmentPages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +42,7 @@ import java.util.stream.Stream;
  */
 record RoutingCheck(StorageTier tier) {
   private static final int ROWS_PER_TABLET = 8;
-  private static final int TABLETS_PER_FRAGMENT = 128;
+
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(30);
 
   private record Sample(ObservedPartition observed, int bucket, StoredReplica replica) {}
@@ -63,6 +55,34 @@ record RoutingCheck(StorageTier tier) {
     return tier.mapNodes("Sampling rows", samplesByNode.values(), this::checkNode).stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  /**
+   * Nodes cannot scan staged rows. Both coordinators allocate tablet ids in bucket order, which is
+   * the only evidence for that order. Nothing confirms the values of a partition without published
+   * rows.
+   */
+  static Optional<Finding> checkStagedRows(ObservedPartition observed, Set<Long> listedTxnIds) {
+    int bucketCount = observed.usableReplicas().size();
+    long sampleCount = chooseSamples(observed).count();
+    if (sampleCount == bucketCount
+        || Collections.disjoint(observed.getStagedTxnIds(), listedTxnIds)) {
+      return Optional.empty();
+    }
+    List<Long> tabletIds = Lists.transform(observed.partition().layout().getTablets(), Tablet::id);
+    if (bucketCount - sampleCount > 1
+        && !Comparators.isInOrder(tabletIds, Comparator.naturalOrder())) {
+      return Optional.of(
+          Kind.UNSAMPLED_ROWS.createFinding(
+              "the tablet ids of %s do not ascend, and its staged rows cannot confirm that bucket order",
+              observed));
+    }
+    return sampleCount == 0
+            && observed.table().definition().getPartitioning().getColumnIdsCount() > 0
+        ? Optional.of(
+            Kind.UNSAMPLED_VALUES.createFinding(
+                "all rows of %s are staged, so its values are unchecked", observed))
+        : Optional.empty();
   }
 
   private static Stream<Sample> chooseSamples(ObservedPartition observed) {
@@ -83,7 +103,7 @@ record RoutingCheck(StorageTier tier) {
     try {
       for (Collection<Sample> samplesOfTable :
           Multimaps.index(samples, sample -> sample.observed().table().id()).asMap().values()) {
-        Iterables.partition(samplesOfTable, TABLETS_PER_FRAGMENT)
+        Iterables.partition(samplesOfTable, ReplicaScanner.TABLETS_PER_FRAGMENT)
             .forEach(batch -> findings.addAll(checkTablets(batch)));
       }
     } catch (YardmasterException e) {
@@ -102,7 +122,9 @@ record RoutingCheck(StorageTier tier) {
     Map<Long, Sample> samplesByTabletId =
         Maps.uniqueIndex(samples, sample -> sample.replica().info().getTabletId());
     Set<Finding> findings = new LinkedHashSet<>();
-    for (Batch rows : readRows(Lists.transform(samples, Sample::replica), columns)) {
+    for (Batch rows :
+        new ReplicaScanner(tier, ROWS_PER_TABLET, SCAN_TIMEOUT)
+            .readRows(Lists.transform(samples, Sample::replica), columns, Optional.empty())) {
       for (Batch tabletRows : splitByTablet(rows)) {
         Sample sample =
             requireNonNull(samplesByTabletId.get((Long) tabletRows.getRow(0).getLast()));
@@ -151,45 +173,5 @@ record RoutingCheck(StorageTier tier) {
         PartitionIndex.EMPTY.plus(new PartitionIndex.Entry(partition.id(), partition.definition()));
     return IntStream.range(0, keys.getRowCount())
         .allMatch(row -> index.findByKey(PartitionRouter.createKey(keys, row)).isPresent());
-  }
-
-  /** Returns {@code columns} and the tablet_id of the first rows of each of a node's replicas. */
-  private List<Batch> readRows(List<StoredReplica> replicas, List<Column> columns) {
-    ReachedNode node = replicas.getFirst().node();
-    long queryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    ExecuteFragmentRequest.Builder fragment =
-        ExecuteFragmentRequest.newBuilder()
-            .setQueryId(queryId)
-            .setTimeoutMillis(SCAN_TIMEOUT.toMillis());
-    Plan.Builder plan = fragment.getPlanBuilder();
-    List<Integer> limitIndexes = new ArrayList<>();
-    for (ReplicaInfo info : Lists.transform(replicas, StoredReplica::info)) {
-      int scanIndex = plan.getNodesCount();
-      plan.addNodesBuilder()
-          .getScanBuilder()
-          .addAllColumns(columns)
-          .setIncludeTabletId(true)
-          .setReplicasIndex(plan.getScanReplicasCount());
-      plan.addScanReplicasBuilder()
-          .addTabletIds(info.getTabletId())
-          .addReplicaIds(info.getReplicaId())
-          .addVersions(info.getContiguousVersion());
-      plan.addNodesBuilder().addInputs(scanIndex).getSortBuilder().setLimit(ROWS_PER_TABLET);
-      limitIndexes.add(scanIndex + 1);
-    }
-    plan.addNodesBuilder()
-        .addAllInputs(limitIndexes)
-        .setUnionAll(PlanNode.UnionAll.getDefaultInstance());
-
-    List<ColumnBatch> batches =
-        Futures.await(
-            FragmentPages.readAllBatches(
-                fragment,
-                request ->
-                    CompletableFuture.supplyAsync(
-                        () -> tier.callNode(node, request), Thread::startVirtualThread)));
-    List<DataType> types =
-        Stream.concat(columns.stream().map(Column::getType), Stream.of(Types.BIGINT)).toList();
-    return Lists.transform(batches, batch -> BatchCodec.decode(batch, types));
   }
 }

@@ -60,7 +60,7 @@ record VersionCheck(
             version ->
                 findings.add(
                     Kind.MISSING_VERSION.createFinding(
-                        "no usable replica of tablet_id=%d of %s has published or staged version=%d",
+                        "no usable replica of tablet_id=%d of %s has published or staged version=%d. If the partition was purged since, remove its lines",
                         layout.getTabletId(bucket), observed, version)));
   }
 

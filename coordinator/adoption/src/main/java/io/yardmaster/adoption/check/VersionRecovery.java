@@ -115,7 +115,7 @@ final class VersionRecovery {
     if (isDropped(observed)) {
       findings.add(
           Kind.DROPPED_PARTITION.createFinding(
-              "no node holds a replica of %s, which would become empty", observed));
+              "no node holds a usable replica of %s, which would become empty", observed));
       return observed.withVersions(
           Partition.INITIAL_VERSION, VersionCounters.createInitial(observed.listCounters().size()));
     }
@@ -179,7 +179,7 @@ final class VersionRecovery {
 
   private boolean isDropped(ObservedPartition observed) {
     return observed.partition().committedVersion() > Partition.INITIAL_VERSION
-        && observed.storedReplicaCount() == 0
+        && observed.hasOnlyLeftovers()
         && observed.partition().layout().getTablets().stream()
             .allMatch(
                 tablet ->

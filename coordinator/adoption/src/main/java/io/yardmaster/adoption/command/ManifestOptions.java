@@ -6,6 +6,7 @@ import io.yardmaster.adoption.check.AdoptionPlanner;
 import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.tier.Fence;
 import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Secrets;
 import io.yardmaster.common.Settings;
@@ -60,7 +61,12 @@ final class ManifestOptions {
     }
     CredentialCodec codec =
         new CredentialCodec(Secrets.readSecret(settings, RpcSettings.CLUSTER_SECRET_FILE));
-    return new AdoptionPlanner(tier, new Fence(cluster.getAddresses()), codec, recover)
+    return new AdoptionPlanner(
+            tier,
+            new Fence(cluster.getAddresses()),
+            codec,
+            settings.get(CoordinatorSettings.TIME_ZONE),
+            recover)
         .planAdoption(manifestFile, additionalAddresses);
   }
 }

@@ -83,6 +83,9 @@ final class DdlDecoder {
           "The range values='%s' is empty",
           line.values());
     }
+    if (line.temporary()) {
+      partition.getStagingBuilder().putAllBaseVersions(line.baseVersions());
+    }
     return partition
         .setName(TableName.checkNewName(line.name()))
         .setBucketCount(line.tablets().size())

@@ -62,6 +62,7 @@ import org.pcollections.TreePMap;
  */
 final class ManifestDecoder {
   private final DdlDecoder ddlDecoder = new DdlDecoder();
+  private final int formatVersion;
   private final ClusterState cluster;
   private final Map<Long, StorageNode> nodes = new HashMap<>();
   private final Map<Long, Partition> partitions = new HashMap<>();
@@ -77,12 +78,13 @@ final class ManifestDecoder {
   ManifestDecoder(HeaderLine header) {
     checkValid(
         header.formatVersion() >= ManifestLine.REVERSIBLE_FORMAT_VERSION
-            && header.formatVersion() <= ManifestLine.FINAL_FORMAT_VERSION,
+            && header.formatVersion() <= ManifestLine.LATEST_FORMAT_VERSION,
         "Cannot read format_version=%d: this release reads versions %d to %d",
         header.formatVersion(),
         ManifestLine.REVERSIBLE_FORMAT_VERSION,
-        ManifestLine.FINAL_FORMAT_VERSION);
-    boolean isFinal = header.formatVersion() == ManifestLine.FINAL_FORMAT_VERSION;
+        ManifestLine.LATEST_FORMAT_VERSION);
+    formatVersion = header.formatVersion();
+    boolean isFinal = formatVersion >= ManifestLine.FINAL_FORMAT_VERSION;
     nextId = checkId("next_id", header.nextId());
     cluster =
         ClusterState.newBuilder()
@@ -226,6 +228,10 @@ final class ManifestDecoder {
 
   private void addPartition(PartitionLine line) {
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
+    checkValid(
+        !line.temporary() || formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
+        "A temporary partition needs format_version=%d",
+        ManifestLine.LATEST_FORMAT_VERSION);
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
     TabletLayout layout =

@@ -24,6 +24,7 @@ import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
+import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.statement.definition.ColumnTypes;
@@ -67,10 +68,13 @@ record ManifestEncoder(MetadataImage image) {
             .map(this::encodeTransaction));
   }
 
-  private int getFormatVersion() {
-    return image.supports(Feature.FINAL_CUT_OVER) && image.isCutOverFinal()
-        ? ManifestLine.FINAL_FORMAT_VERSION
-        : ManifestLine.REVERSIBLE_FORMAT_VERSION;
+  int getFormatVersion() {
+    if (!image.supports(Feature.FINAL_CUT_OVER) || !image.isCutOverFinal()) {
+      return ManifestLine.REVERSIBLE_FORMAT_VERSION;
+    }
+    return image.supports(Feature.MANIFEST_VERSION_3)
+        ? ManifestLine.LATEST_FORMAT_VERSION
+        : ManifestLine.FINAL_FORMAT_VERSION;
   }
 
   private Stream<ManifestLine> encodeDatabase(Database database) {
@@ -113,16 +117,24 @@ record ManifestEncoder(MetadataImage image) {
   private PartitionLine encodePartition(Partition partition) {
     List<ColumnDefinition> columns =
         Tables.getPartitionColumns(image.getTableOf(partition).definition());
+    Staging staging = partition.definition().getStaging();
+    // The partitions of an INSERT OVERWRITE end with its statement.
+    boolean isTemporary =
+        partition.definition().hasStaging()
+            && staging.getArea().isEmpty()
+            && getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION;
     return new PartitionLine(
         partition.id(),
         partition.tableId(),
         partition.definition().getName(),
         TablePrinter.formatPartitionValues(partition.definition(), columns),
         partition.visibleVersion(),
-        // The format has no temporary partitions. As dropped ones, they can still be recovered.
-        partition.definition().hasStaging()
+        // Other temporary partitions become dropped ones, which can still be recovered.
+        partition.definition().hasStaging() && !isTemporary
             ? Math.max(1, partition.statistics().updateTimeMillis())
             : getDropTimeMillis(partition.id()),
+        isTemporary,
+        isTemporary ? new TreeMap<>(staging.getBaseVersionsMap()) : Map.of(),
         IntStream.range(0, partition.layout().getBucketCount())
             .mapToObj(bucket -> encodeTablet(partition, bucket))
             .toList());

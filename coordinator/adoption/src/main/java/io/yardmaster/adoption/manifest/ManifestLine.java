@@ -30,6 +30,9 @@ sealed interface ManifestLine {
   /** Adds what a cluster stores only after its cut-over is final. */
   int FINAL_FORMAT_VERSION = 2;
 
+  /** Adds temporary partitions, and what DDL has done to the rows of a label. */
+  int LATEST_FORMAT_VERSION = 3;
+
   record HeaderLine(int formatVersion, long clusterId, long nextId, long nextTxnId)
       implements ManifestLine {}
 
@@ -77,6 +80,8 @@ sealed interface ManifestLine {
       String values,
       long visibleVersion,
       long dropTimeMillis,
+      boolean temporary,
+      Map<Long, Long> baseVersions,
       List<TabletEntry> tablets)
       implements ManifestLine {}
 

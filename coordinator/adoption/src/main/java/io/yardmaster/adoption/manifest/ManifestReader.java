@@ -19,10 +19,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Reads and validates a manifest in one pass: its image, and then its labels, which it streams. */
@@ -51,6 +53,17 @@ public final class ManifestReader implements Closeable {
   public MetadataImage readImage() {
     image = addLocationToErrors(this::decodeImage);
     return image;
+  }
+
+  /** Replaces {@link #readImage}. Returns nothing unless the file starts with a header line. */
+  public OptionalLong findClusterId() throws IOException {
+    try {
+      return lines.hasNextValue() && lines.nextValue() instanceof HeaderLine header
+          ? OptionalLong.of(header.clusterId())
+          : OptionalLong.empty();
+    } catch (JsonProcessingException | CharacterCodingException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /** Replaces {@link #readImage} in a second pass over the file. */

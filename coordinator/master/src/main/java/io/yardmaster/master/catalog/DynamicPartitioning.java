@@ -88,7 +88,7 @@ public record DynamicPartitioning(
 
   /** Returns the table's rule if it is enabled, or throws {@code INVALID_ARGUMENT}. */
   @CanIgnoreReturnValue
-  static Optional<DynamicPartitioning> parse(TableDefinition table, ZoneId defaultZone) {
+  public static Optional<DynamicPartitioning> parse(TableDefinition table, ZoneId defaultZone) {
     PropertyReader properties = new PropertyReader(table.getPropertiesMap(), PROPERTY_PREFIX);
     properties.checkNames(SUPPORTED_PROPERTIES);
     if (!properties.hasAny() || !properties.getBoolean("enable", true)) {
@@ -190,25 +190,29 @@ public record DynamicPartitioning(
                       .setSkipExisting(true))
               .build());
     }
-    if (firstKeptOffset.isPresent()) {
-      PartitionKey firstKeptKey = toKey(getPeriodStart(now, firstKeptOffset.getAsInt()));
-      List<String> expiredNames =
-          existing.getEntries().stream()
-              .takeWhile(
-                  entry -> !PartitionKeys.isBelowUpperBound(firstKeptKey, entry.definition()))
-              .map(PartitionIndex.Entry::name)
-              .toList();
-      if (!expiredNames.isEmpty()) {
-        commands.add(
-            Command.newBuilder()
-                .setDropPartitions(
-                    Command.DropPartitions.newBuilder()
-                        .setTableId(table.id())
-                        .addAllNames(expiredNames))
-                .build());
-      }
+    List<String> expiredNames =
+        listExpiredPartitions(table, now).stream().map(PartitionIndex.Entry::name).toList();
+    if (!expiredNames.isEmpty()) {
+      commands.add(
+          Command.newBuilder()
+              .setDropPartitions(
+                  Command.DropPartitions.newBuilder()
+                      .setTableId(table.id())
+                      .addAllNames(expiredNames))
+              .build());
     }
     return commands;
+  }
+
+  /** Returns the partitions of {@code table} that end before the first kept period. */
+  public List<PartitionIndex.Entry> listExpiredPartitions(Table table, Instant now) {
+    if (firstKeptOffset.isEmpty()) {
+      return List.of();
+    }
+    PartitionKey firstKeptKey = toKey(getPeriodStart(now, firstKeptOffset.getAsInt()));
+    return table.partitions().getEntries().stream()
+        .takeWhile(entry -> !PartitionKeys.isBelowUpperBound(firstKeptKey, entry.definition()))
+        .toList();
   }
 
   private LocalDateTime getPeriodStart(Instant now, int offset) {

@@ -101,6 +101,11 @@ public final class MasterSettings {
           FeatureLevel.LOWEST,
           FeatureLevel.HIGHEST,
           "Feature level of a new cluster. A lower one lets coordinators of an earlier release join.");
+  public static final Setting<Boolean> BOOTSTRAP_FOR_ADOPTION =
+      Setting.ofBoolean(
+          "bootstrap_for_adoption",
+          false,
+          "Makes a new cluster refuse clients retryably until `adopt run` has ended. Needs feature level 3.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -120,7 +125,8 @@ public final class MasterSettings {
           MAX_CATALOG_BYTES,
           MAX_RECYCLE_BIN_PERCENT,
           ID_BLOCK_TIMEOUT,
-          BOOTSTRAP_FEATURE_LEVEL);
+          BOOTSTRAP_FEATURE_LEVEL,
+          BOOTSTRAP_FOR_ADOPTION);
 
   private MasterSettings() {}
 }

@@ -73,9 +73,13 @@ record ImportReplay(MetadataDelta delta) {
         cluster.getNextId() == cluster.getFirstId(),
         ErrorCode.CONFLICT,
         "The journal has had backends or databases; adopt into newly bootstrapped coordinators");
+    boolean isUnbound =
+        !isImporting()
+            || (cluster.getImportingClusterId() == MetadataImage.AWAITED_CLUSTER_ID
+                && delta.toImage().supports(Feature.AWAITED_ADOPTION));
     require(
         step.getClusterId() != 0
-            && (!isImporting() || cluster.getImportingClusterId() == step.getClusterId()),
+            && (isUnbound || cluster.getImportingClusterId() == step.getClusterId()),
         ErrorCode.CONFLICT,
         "Cannot import cluster_id=%d: the journal holds labels of cluster_id=%d",
         step.getClusterId(),

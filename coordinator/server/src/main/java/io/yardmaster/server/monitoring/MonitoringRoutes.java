@@ -82,10 +82,14 @@ public record MonitoringRoutes(
         .metadata()
         .awaitReadBarrier()
         .thenApply(
-            _ ->
-                isServing.getAsBoolean()
-                    ? HttpReply.ofText(200, "ready\n")
-                    : HttpReply.ofText(503, "not ready: starting or stopping\n"))
+            image -> {
+              if (image.awaitsAdoption()) {
+                return HttpReply.ofText(503, "not ready: awaiting `adopt run`\n");
+              }
+              return isServing.getAsBoolean()
+                  ? HttpReply.ofText(200, "ready\n")
+                  : HttpReply.ofText(503, "not ready: starting or stopping\n");
+            })
         .orTimeout(READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             _ -> {
