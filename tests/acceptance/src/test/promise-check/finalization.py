@@ -87,7 +87,7 @@ def check_after_finalization():
     clients.start_threads()
     loads = [Precommit("small_after", JOURNALED), Precommit("large_after", STAGED)]
     ambiguous = Precommit("ambiguous", JOURNALED)
-    check_export(2, [(TABLE_ID, "p0")], {"small_after", "ambiguous"})
+    check_export(3, [(TABLE_ID, "p0")], {"small_after", "ambiguous"})
     ambiguous.check_commit()
     kill_voters_under_load()
     result = run_command("adopt", "check", "--recover", "--manifest", MANIFEST, check=False)
