@@ -62,12 +62,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
    * labels for ever. In partitions they are read on demand, into the bounded cache (S12).
    */
   private final BlockBasedTableConfig tableConfig =
-      new BlockBasedTableConfig()
-          .setFilterPolicy(filter)
-          .setBlockCache(blockCache)
-          .setIndexType(IndexType.kTwoLevelIndexSearch)
-          .setPartitionFilters(true)
-          .setCacheIndexAndFilterBlocks(true);
+      createTableConfig(filter).setBlockCache(blockCache);
 
   private final Options options =
       new Options()
@@ -98,9 +93,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return file.toString().endsWith(".sst");
   }
 
-  /** Reads a checkpoint's table file or manifest, and describes what fails RocksDB's checksums. */
+  private static BlockBasedTableConfig createTableConfig(BloomFilter filter) {
+ return new BlockBasedTableConfig().setFilterPolicy(filter).setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true).setCacheIndexAndFilterBlocks(true);
+}
+
+/** Reads a checkpoint's table file or manifest, and describes what fails RocksDB's checksums. */
   public static Optional<String> findDamage(Path file) throws IOException {
-    try (Options readOptions = new Options().setMaxOpenFiles(MAX_OPEN_FILES)) {
+    // Without the filter policy, RocksDB does not verify the partitions of the filter.
+try (BloomFilter readFilter = new BloomFilter(BLOOM_BITS_PER_KEY); Options readOptions = new Options().setMaxOpenFiles(MAX_OPEN_FILES).setTableFormatConfig(createTableConfig(readFilter))) {
       if (isTableFile(file)) {
         try (SstFileReader reader = new SstFileReader(readOptions)) {
           reader.open(file.toString());

@@ -48,7 +48,7 @@ class RocksDbStoreDamageTest {
         store.restoreCheckpoint(checkpoint);
         entries.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
       } catch (IOException | UncheckedIOException e) {
-        failureCount++;
+        failureCount++; assertThat(RocksDbStore.findDamage(tableFile)).as("trial=%d: %s", trial, e.getCause()).isPresent();
       }
     }
 
