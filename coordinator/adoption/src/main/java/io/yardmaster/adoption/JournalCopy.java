@@ -1,4 +1,8 @@
 package io.yardmaster.adoption;
+import io.yardmaster.protocol.ReplicaInfo;
+import io.yardmaster.metadata.Partition;
+import io.yardmaster.adoption.tier.ReplicaLister;
+import io.yardmaster.common.Epochs;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -28,10 +32,12 @@ import java.util.List;
  * restarted applies nothing after its snapshot, so this replays the log itself.
  *
  * <p>The last entries may be uncommitted. Their clients got no answer, and a new master with this
- * log would commit them too. Only a later master can contradict them; see {@link #checkEpoch}.
+ * log would commit them too. Only a later master can contradict them; see {@link #checkCurrent}.
  */
 final class JournalCopy implements Closeable {
-  private final Path storeDirectory;
+  private static final String OUTDATED_ADVICE = "If all later copies are lost, add --allow-outdated, and recover from the result only if its journal_index is above that of your latest backup";
+
+private final Path storeDirectory;
   private final RocksDbStore store;
   private final MetadataStateMachine stateMachine;
 
@@ -69,8 +75,7 @@ final class JournalCopy implements Closeable {
         stateMachine.getHistory(getImage()), databaseId, previousLabel);
   }
 
-  /** Throws unless the storage nodes confirm that the last master is the one in this journal. */
-  void checkEpoch(StorageTier tier) {
+  /** Throws unless the storage nodes confirm that this journal has the last master and its loads. */ void checkCurrent(StorageTier tier) {
     MetadataImage image = getImage();
     List<Finding> findings = new ArrayList<>();
     ProbeResult probe = NodeCheck.probeNodes(tier, image, List.of(), findings);
@@ -82,13 +87,25 @@ final class JournalCopy implements Closeable {
               .formatted(image.epoch()));
     }
     NodeInfo highest = probe.getHighestEpochNode();
-    if (highest.getEpoch() > image.epoch()) {
+    // The fence of the recovery itself is no later master.
+if (highest.getEpoch() > image.epoch() && highest.getEpoch() != Epochs.getNextFenceEpoch(image.epoch())) {
       throw new YardmasterException(
           ErrorCode.CONFLICT,
-          "This coordinator's journal is outdated: it ends in epoch %d, but the nodes have accepted %s as master in epoch %d. Export on that coordinator. If all later copies are lost, use --allow-outdated, and compare the result with your latest backup"
-              .formatted(image.epoch(), highest.getMasterAddress(), highest.getEpoch()));
-    }
+          "This coordinator's journal is outdated: it ends in epoch %d, but the nodes have accepted %s as master in epoch %d. Export on that coordinator. %s".formatted(image.epoch(), highest.getMasterAddress(), highest.getEpoch(), OUTDATED_ADVICE)); }
+ long laterCount = new ReplicaLister(tier, image).listReplicas(probe.nodes()).values().stream().flatMap(List::stream).filter(replica -> hasLaterLoad(image, replica.info())).count();
+ if (laterCount > 0) {
+   throw new YardmasterException(ErrorCode.CONFLICT, "This coordinator's journal is outdated: it ends at journal_index=%d, and %d replicas have later loads. Export on another coordinator. %s".formatted(image.journalIndex(), laterCount, OUTDATED_ADVICE));
+ }
+}
+
+private static boolean hasLaterLoad(MetadataImage image, ReplicaInfo replica) {
+  Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
+  if (partition == null) {
+    return replica.getTabletId() >= image.nextId() && replica.getMaxVersion() > Partition.INITIAL_VERSION;
   }
+  int bucket = partition.layout().findBucket(replica.getTabletId());
+  return bucket >= 0 && replica.getMaxVersion() > partition.getCommittedTabletVersion(bucket);
+}
 
   @Override
   public void close() throws IOException {

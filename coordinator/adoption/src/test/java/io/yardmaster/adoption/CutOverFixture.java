@@ -104,7 +104,7 @@ final class CutOverFixture implements AutoCloseable {
   }
 
   /** This process lacks the coordinator's working directory, so it needs an absolute path. */
-  ProgramResult exportDisk(Member coordinator, Path outputFile) {
+  ProgramResult exportDisk(Member coordinator, Path outputFile, String... options) {
     try {
       Path configFile =
           Files.writeString(
@@ -112,7 +112,7 @@ final class CutOverFixture implements AutoCloseable {
               Files.readString(coordinator.configFile())
                   + "\ndata_directory="
                   + resolveFile(coordinator.name()));
-      return runCommandWithConfig(configFile, "export --allow-stale --output " + outputFile);
+      return runCommandWithConfig(configFile, ("export --allow-stale --output " + outputFile + " " + String.join(" ", options)).strip());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -35,13 +35,13 @@ public final class ExportCommand implements Subcommand {
   @Option(
       names = "--allow-stale",
       description =
-          "Exports the journal in data_directory, which needs no running coordinator and may lack the latest changes. Fails if the storage nodes know a later master.")
+          "Exports the journal in data_directory, which needs no running coordinator. Fails if the storage nodes know a later master or later loads.")
   boolean allowStale;
 
   @Option(
       names = "--allow-outdated",
       description =
-          "Exports what the running coordinator has applied, however old. After a restart without a master, that is its last snapshot.")
+          "With --allow-stale, exports the journal however old. Alone, exports what the running coordinator has applied: after a restart without a master, its last snapshot.")
   boolean allowOutdated;
 
   @Override
@@ -51,11 +51,10 @@ public final class ExportCommand implements Subcommand {
       Progress progress = new Progress(command.commandLine().getErr());
       Exporter exporter = new Exporter(progress);
       String summary =
-          allowStale && !allowOutdated
+          allowStale
               ? exporter.exportDisk(
                   settings.get(CoordinatorSettings.DATA_DIRECTORY),
-                  new StorageTier(cluster.getStorageClient(), progress),
-                  outputFile)
+                  new StorageTier(cluster.getStorageClient(), progress), allowOutdated, outputFile)
               : exporter.exportCluster(cluster, allowOutdated, outputFile);
       command.commandLine().getOut().println(summary);
     }

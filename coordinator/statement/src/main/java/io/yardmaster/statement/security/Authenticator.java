@@ -111,10 +111,13 @@ public final class Authenticator {
 
   /**
    * Verifies a plain-text password without blocking; the future is normally complete on return. It
-   * fails with {@code AUTHENTICATION_FAILED}.
+   * fails with {@code AUTHENTICATION_FAILED}, or with {@code UNAVAILABLE} until an adoption ends.
    */
-  public CompletableFuture<Identity> authenticate(
-      String user, String password, InetAddress address) {
+  public CompletableFuture<Identity> authenticate(String user, String password, InetAddress address) {
+ return verifyLogin(user, password, address).thenApply(identity -> { localImage.get().requireNoPendingAdoption(); return identity; });
+}
+
+private CompletableFuture<Identity> verifyLogin(String user, String password, InetAddress address) {
     Long barrierNanos = lastBarrierNanos;
     if (barrierNanos != null && ticker.read() - barrierNanos < MAX_HTTP_STALENESS.toNanos()) {
       Login login = new Login(localImage.get(), user, address, /* isCurrent= */ true);
@@ -237,7 +240,9 @@ public final class Authenticator {
       throttle.recordFailure(identity, admitted);
       failureCounter.increment();
       AuditLog.recordLogin(identity, ErrorCode.AUTHENTICATION_FAILED.name());
-      throw createError(ErrorCode.AUTHENTICATION_FAILED, "Access denied for user %s", identity);
+      // The adoption may yet bring this account or password.
+localImage.get().requireNoPendingAdoption();
+throw createError(ErrorCode.AUTHENTICATION_FAILED, "Access denied for user %s", identity);
     }
   }
 }

@@ -1,0 +1,48 @@
+package io.yardmaster.adoption;
+import java.nio.file.Files;
+
+import static io.yardmaster.adoption.CutOverFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.MemberProcess;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("long")
+class LaggingSurvivorTest {
+  @Test
+  void refusesAVoterThatMissedLoadsButAcceptsACurrentOneAfterAFence() throws IOException {
+    try (CutOverFixture fixture = new CutOverFixture(TestCluster.builder().setNodeCount(1))) {
+      fixture.adoptTier();
+      fixture.getClient().executeSql(
+          "CREATE TABLE freight.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+      List<Member> voters = fixture.cluster.getCoordinators();
+      Member master = fixture.cluster.waitForMaster();
+      Member follower = voters.get((voters.indexOf(master) + 1) % 3);
+      follower.client().executeSql("SELECT * FROM freight.scans");
+      fixture.cluster.getProcess(follower).kill();
+      master.client().executeSql("INSERT INTO freight.scans WITH LABEL last_load VALUES (1)");
+      MemberProcess.killAll(Lists.transform(voters, fixture.cluster::getProcess));
+      Path file = fixture.resolveFile("survivor.jsonl");
+
+      assertRefused(fixture.exportDisk(follower, file), "1 replicas have later loads");
+      fixture.exportDisk(follower, file, "--allow-outdated").requireSuccess();
+      assertThat(file).content().contains("scans").doesNotContain("last_load");
+
+      Path movedDirectory = Files.move(master.dataDirectory(), fixture.resolveFile("moved"));
+ Files.createDirectory(master.dataDirectory());
+ fixture.testCluster.replaceCoordinators();
+ fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
+ fixture.testCluster.destroyDisk(master);
+ Files.move(movedDirectory, master.dataDirectory());
+ fixture.exportDisk(master, file).requireSuccess();
+      assertThat(file).content().contains("last_load");
+    }
+  }
+}
