@@ -5,5 +5,4 @@ Found by an independent tester (a model) of the journal. The master copied the f
 - **Cause:** The snapshot's checksum was computed from bytes that were already damaged.
 - **Fix:** RocksDB's own checksums are verified before a file is certified, sent or installed, and at the start after a fatal error.
 - **Cost:** Those files are read twice.
-- **Test:** `DeferredVerificationTest`.
-- **Remains:** `RocksDbStore.findDamage` misses some flipped bits that fail a read. The suspected cause is that it opens the file without the store's filter policy, and so skips the filter partitions. No unit test covers its detection of damage.
+- **Test:** `DeferredVerificationTest`. `RocksDbStoreDamageTest` checks that each flipped bit that fails a read is found; it showed that RocksDB skips the filter's partitions unless the reader has the filter policy.

@@ -36,10 +36,14 @@ public record Exporter(Progress progress) {
         file);
   }
 
-  /** Exports the journal in {@code dataDirectory}, and returns a summary. */ public String exportDisk(Path dataDirectory, StorageTier tier, boolean allowOutdated, Path file) throws IOException {
+  /** Exports the journal in {@code dataDirectory}, and returns a summary. */
+  public String exportDisk(Path dataDirectory, StorageTier tier, boolean allowOutdated, Path file)
+      throws IOException {
     progress.printStep("Reading the journal in %s", dataDirectory);
     try (JournalCopy copy = JournalCopy.readDisk(dataDirectory)) {
-      if (!allowOutdated) { copy.checkCurrent(tier); }
+      if (!allowOutdated) {
+        copy.checkCurrent(tier);
+      }
       return writeManifest(copy.getImage(), copy::readLabels, file);
     }
   }

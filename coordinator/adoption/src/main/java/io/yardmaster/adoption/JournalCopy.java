@@ -1,25 +1,25 @@
 package io.yardmaster.adoption;
-import io.yardmaster.protocol.ReplicaInfo;
-import io.yardmaster.metadata.Partition;
-import io.yardmaster.adoption.tier.ReplicaLister;
-import io.yardmaster.common.Epochs;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.check.NodeCheck;
 import io.yardmaster.adoption.tier.ProbeResult;
+import io.yardmaster.adoption.tier.ReplicaLister;
 import io.yardmaster.adoption.tier.StorageTier;
 import io.yardmaster.cluster.ExportService;
 import io.yardmaster.cluster.MetadataStateMachine;
+import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.consensus.storage.StoredJournal;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.protocol.NodeInfo;
+import io.yardmaster.protocol.ReplicaInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,9 +35,10 @@ import java.util.List;
  * log would commit them too. Only a later master can contradict them; see {@link #checkCurrent}.
  */
 final class JournalCopy implements Closeable {
-  private static final String OUTDATED_ADVICE = "If all later copies are lost, add --allow-outdated, and recover from the result only if its journal_index is above that of your latest backup";
+  private static final String OUTDATED_ADVICE =
+      "If all later copies are lost, add --allow-outdated, and recover from the result only if its journal_index is above that of your latest backup";
 
-private final Path storeDirectory;
+  private final Path storeDirectory;
   private final RocksDbStore store;
   private final MetadataStateMachine stateMachine;
 
@@ -75,7 +76,10 @@ private final Path storeDirectory;
         stateMachine.getHistory(getImage()), databaseId, previousLabel);
   }
 
-  /** Throws unless the storage nodes confirm that this journal has the last master and its loads. */ void checkCurrent(StorageTier tier) {
+  /**
+   * Throws unless the storage nodes confirm that this journal has the last master and its loads.
+   */
+  void checkCurrent(StorageTier tier) {
     MetadataImage image = getImage();
     List<Finding> findings = new ArrayList<>();
     ProbeResult probe = NodeCheck.probeNodes(tier, image, List.of(), findings);
@@ -88,24 +92,37 @@ private final Path storeDirectory;
     }
     NodeInfo highest = probe.getHighestEpochNode();
     // The fence of the recovery itself is no later master.
-if (highest.getEpoch() > image.epoch() && highest.getEpoch() != Epochs.getNextFenceEpoch(image.epoch())) {
+    if (highest.getEpoch() > image.epoch()
+        && highest.getEpoch() != Epochs.getNextFenceEpoch(image.epoch())) {
       throw new YardmasterException(
           ErrorCode.CONFLICT,
-          "This coordinator's journal is outdated: it ends in epoch %d, but the nodes have accepted %s as master in epoch %d. Export on that coordinator. %s".formatted(image.epoch(), highest.getMasterAddress(), highest.getEpoch(), OUTDATED_ADVICE)); }
- long laterCount = new ReplicaLister(tier, image).listReplicas(probe.nodes()).values().stream().flatMap(List::stream).filter(replica -> hasLaterLoad(image, replica.info())).count();
- if (laterCount > 0) {
-   throw new YardmasterException(ErrorCode.CONFLICT, "This coordinator's journal is outdated: it ends at journal_index=%d, and %d replicas have later loads. Export on another coordinator. %s".formatted(image.journalIndex(), laterCount, OUTDATED_ADVICE));
- }
-}
-
-private static boolean hasLaterLoad(MetadataImage image, ReplicaInfo replica) {
-  Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
-  if (partition == null) {
-    return replica.getTabletId() >= image.nextId() && replica.getMaxVersion() > Partition.INITIAL_VERSION;
+          "This coordinator's journal is outdated: it ends in epoch %d, but the nodes have accepted %s as master in epoch %d. Export on that coordinator. %s"
+              .formatted(
+                  image.epoch(), highest.getMasterAddress(), highest.getEpoch(), OUTDATED_ADVICE));
+    }
+    long laterCount =
+        new ReplicaLister(tier, image)
+            .listReplicas(probe.nodes()).values().stream()
+                .flatMap(List::stream)
+                .filter(replica -> hasLaterLoad(image, replica.info()))
+                .count();
+    if (laterCount > 0) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "This coordinator's journal is outdated: it ends at journal_index=%d, and %d replicas have later loads. Export on another coordinator. %s"
+              .formatted(image.journalIndex(), laterCount, OUTDATED_ADVICE));
+    }
   }
-  int bucket = partition.layout().findBucket(replica.getTabletId());
-  return bucket >= 0 && replica.getMaxVersion() > partition.getCommittedTabletVersion(bucket);
-}
+
+  private static boolean hasLaterLoad(MetadataImage image, ReplicaInfo replica) {
+    Partition partition = image.findPartitionByStorageId(replica.getPartitionId());
+    if (partition == null) {
+      return replica.getTabletId() >= image.nextId()
+          && replica.getMaxVersion() > Partition.INITIAL_VERSION;
+    }
+    int bucket = partition.layout().findBucket(replica.getTabletId());
+    return bucket >= 0 && replica.getMaxVersion() > partition.getCommittedTabletVersion(bucket);
+  }
 
   @Override
   public void close() throws IOException {

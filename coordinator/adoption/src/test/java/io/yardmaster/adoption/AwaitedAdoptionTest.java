@@ -28,23 +28,33 @@ class AwaitedAdoptionTest {
                 .putCoordinatorSetting("bootstrap_for_adoption", "true"))) {
       fixture.legacy.createTable("scans", KeyModel.DUPLICATE, 1, 1);
       CoordinatorClient root = fixture.getClient();
-      CoordinatorClient sender = new CoordinatorClient(root.mysqlAddress(), root.httpAddress(), "sender", "secret");
+      CoordinatorClient sender =
+          new CoordinatorClient(root.mysqlAddress(), root.httpAddress(), "sender", "secret");
 
       assertThat(fetchStatusCode(root, "GET", "/api/ready")).isEqualTo(503);
       for (CoordinatorClient client : List.of(root, sender)) {
-        assertThat(fetchStatusCode(client, "PUT", "/api/freight/scans/_stream_load")).isEqualTo(503);
+        assertThat(fetchStatusCode(client, "PUT", "/api/freight/scans/_stream_load"))
+            .isEqualTo(503);
         assertThat(fetchStatusCode(client, "PUT", "/api/freight/_stream_load_2pc")).isEqualTo(503);
-assertThatThrownBy(() -> client.executeSql("SELECT * FROM freight.scans")).hasStackTraceContaining("awaits its adoption");
-}
-for (String sql : List.of("DROP TABLE IF EXISTS freight.scans", "DROP USER IF EXISTS sender", "CREATE DATABASE IF NOT EXISTS freight")) {
- assertThatThrownBy(() -> root.executeSql(sql)).hasStackTraceContaining("awaits its adoption");
-}
+        assertThatThrownBy(() -> client.executeSql("SELECT * FROM freight.scans"))
+            .hasStackTraceContaining("awaits its adoption");
+      }
+      for (String sql :
+          List.of(
+              "DROP TABLE IF EXISTS freight.scans",
+              "DROP USER IF EXISTS sender",
+              "CREATE DATABASE IF NOT EXISTS freight")) {
+        assertThatThrownBy(() -> root.executeSql(sql))
+            .hasStackTraceContaining("awaits its adoption");
+      }
       root.executeSql("CREATE USER operator IDENTIFIED BY 'secret'");
 
       fixture.adoptTier();
       List<LegacyRow> rows = List.of(new LegacyRow(0, 1, 10));
       Polling.requireWithin(
-          TIMEOUT, "a load", () -> fixture.loadRows("scans", "first", rows).path("Status").asText().equals("Success"));
+          TIMEOUT,
+          "a load",
+          () -> fixture.loadRows("scans", "first", rows).path("Status").asText().equals("Success"));
       assertThat(fetchStatusCode(root, "GET", "/api/ready")).isEqualTo(200);
     }
   }

@@ -58,7 +58,11 @@ class ChangedNodeRecoveryTest {
     Polling.requireWithin(
         TIMEOUT,
         "the node to register",
-        () -> fixture.getClient().executeSql("SHOW BACKENDS").stream().filter(row -> row.get("Alive").equals("true")).count() == 4);
+        () ->
+            fixture.getClient().executeSql("SHOW BACKENDS").stream()
+                    .filter(row -> row.get("Alive").equals("true"))
+                    .count()
+                == 4);
 
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();

@@ -112,7 +112,10 @@ final class CutOverFixture implements AutoCloseable {
               Files.readString(coordinator.configFile())
                   + "\ndata_directory="
                   + resolveFile(coordinator.name()));
-      return runCommandWithConfig(configFile, ("export --allow-stale --output " + outputFile + " " + String.join(" ", options)).strip());
+      return runCommandWithConfig(
+          configFile,
+          ("export --allow-stale --output " + outputFile + " " + String.join(" ", options))
+              .strip());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

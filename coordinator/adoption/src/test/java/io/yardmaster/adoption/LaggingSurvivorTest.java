@@ -1,5 +1,4 @@
 package io.yardmaster.adoption;
-import java.nio.file.Files;
 
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -20,8 +20,10 @@ class LaggingSurvivorTest {
   void refusesAVoterThatMissedLoadsButAcceptsACurrentOneAfterAFence() throws IOException {
     try (CutOverFixture fixture = new CutOverFixture(TestCluster.builder().setNodeCount(1))) {
       fixture.adoptTier();
-      fixture.getClient().executeSql(
-          "CREATE TABLE freight.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+      fixture
+          .getClient()
+          .executeSql(
+              "CREATE TABLE freight.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
       List<Member> voters = fixture.cluster.getCoordinators();
       Member master = fixture.cluster.waitForMaster();
       Member follower = voters.get((voters.indexOf(master) + 1) % 3);
@@ -36,12 +38,12 @@ class LaggingSurvivorTest {
       assertThat(file).content().contains("scans").doesNotContain("last_load");
 
       Path movedDirectory = Files.move(master.dataDirectory(), fixture.resolveFile("moved"));
- Files.createDirectory(master.dataDirectory());
- fixture.testCluster.replaceCoordinators();
- fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
- fixture.testCluster.destroyDisk(master);
- Files.move(movedDirectory, master.dataDirectory());
- fixture.exportDisk(master, file).requireSuccess();
+      Files.createDirectory(master.dataDirectory());
+      fixture.testCluster.replaceCoordinators();
+      fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
+      fixture.testCluster.destroyDisk(master);
+      Files.move(movedDirectory, master.dataDirectory());
+      fixture.exportDisk(master, file).requireSuccess();
       assertThat(file).content().contains("last_load");
     }
   }

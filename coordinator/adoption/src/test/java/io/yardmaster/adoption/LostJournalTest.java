@@ -78,11 +78,15 @@ class LostJournalTest {
             ADD_LATE_PARTITION)
         .forEach(fixture.getClient()::executeSql);
     Member survivor = fixture.cluster.getCoordinators().getFirst();
-    loseMajorityUnderLoad(() -> {
- ProgramResult result = fixture.exportDisk(survivor, manifestFile);
- // A follower can lack the last entries, and the runbook then adds this option.
- if (result.output().contains("replicas have later loads")) { result = fixture.exportDisk(survivor, manifestFile, "--allow-outdated"); }
- result.requireSuccess(); });
+    loseMajorityUnderLoad(
+        () -> {
+          ProgramResult result = fixture.exportDisk(survivor, manifestFile);
+          // A follower can lack the last entries, and the runbook then adds this option.
+          if (result.output().contains("replicas have later loads")) {
+            result = fixture.exportDisk(survivor, manifestFile, "--allow-outdated");
+          }
+          result.requireSuccess();
+        });
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
 
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();

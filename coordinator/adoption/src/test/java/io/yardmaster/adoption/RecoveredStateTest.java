@@ -135,7 +135,7 @@ class RecoveredStateTest {
   @Test
   void retryLearnsThatItsRowsWereTruncated() {
     assertThat(loadRows("truncated", Map.of("label", "truncated"), "1").path("Message").asText())
-        .contains("Its rows");
+        .contains("may have removed its rows");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.LoadLocator;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -32,13 +33,17 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
 
   private LoadResult checkDuplicate(LoadResult result, Catalog catalog) {
     MetadataView metadata = context.cluster().metadata();
+    LabelStatus label =
+        metadata
+            .findLabel(request.table().databaseId(), request.label())
+            .orElse(LabelStatus.getDefaultInstance());
     TransactionStatus earlier =
-        LoadLocator.restrictToLabel(
-            metadata.getTransaction(result.txnId()),
-            metadata
-                .findLabel(request.table().databaseId(), request.label())
-                .orElse(LabelStatus.getDefaultInstance()));
-    return switch (metadata.getLoadPresence(earlier, request.table())) {
+        LoadLocator.restrictToLabel(metadata.getTransaction(result.txnId()), label);
+    LoadPresence presence = metadata.getLoadPresence(earlier, request.table());
+    if (presence == LoadPresence.PRESENT && label.getPossiblyRemoved()) {
+      presence = LoadPresence.POSSIBLY_REMOVED;
+    }
+    return switch (presence) {
       case PRESENT -> result;
       case POSSIBLY_REMOVED ->
           addNotice(

@@ -170,7 +170,9 @@ record RoutingCheck(StorageTier tier) {
 
   private static boolean isInPartition(Batch keys, Partition partition) {
     PartitionIndex index =
-        PartitionIndex.EMPTY.plus(new PartitionIndex.Entry(partition.id(), partition.definition().toBuilder().clearStaging().build()));
+        PartitionIndex.EMPTY.plus(
+            new PartitionIndex.Entry(
+                partition.id(), partition.definition().toBuilder().clearStaging().build()));
     return IntStream.range(0, keys.getRowCount())
         .allMatch(row -> index.findByKey(PartitionRouter.createKey(keys, row)).isPresent());
   }

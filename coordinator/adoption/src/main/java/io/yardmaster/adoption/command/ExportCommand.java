@@ -54,7 +54,9 @@ public final class ExportCommand implements Subcommand {
           allowStale
               ? exporter.exportDisk(
                   settings.get(CoordinatorSettings.DATA_DIRECTORY),
-                  new StorageTier(cluster.getStorageClient(), progress), allowOutdated, outputFile)
+                  new StorageTier(cluster.getStorageClient(), progress),
+                  allowOutdated,
+                  outputFile)
               : exporter.exportCluster(cluster, allowOutdated, outputFile);
       command.commandLine().getOut().println(summary);
     }

@@ -101,7 +101,7 @@ sealed interface ManifestLine {
 
   record VersionEntry(long id, long version, List<Integer> buckets) {}
 
-  record LabelLine(long databaseId, long tableId, long txnId, String label)
+  record LabelLine(long databaseId, long tableId, long txnId, String label, boolean possiblyRemoved)
       implements ManifestLine {}
 
   record EndLine() implements ManifestLine {}

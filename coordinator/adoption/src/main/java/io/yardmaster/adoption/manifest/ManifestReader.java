@@ -133,6 +133,7 @@ public final class ManifestReader implements Closeable {
     checkValid(
         line.txnId() < nextTxnId, "txn_id=%d is not below next_txn_id=%d", line.txnId(), nextTxnId);
     return ExportedLabel.newBuilder()
+        .setPossiblyRemoved(line.possiblyRemoved())
         .setDatabaseId(line.databaseId())
         .setTableId(line.tableId())
         .setTxnId(ManifestFormat.checkId("txn_id", line.txnId()))

@@ -56,7 +56,11 @@ public final class ManifestWriter implements Closeable {
     for (ExportedLabel label : labels) {
       writeLine(
           new LabelLine(
-              label.getDatabaseId(), label.getTableId(), label.getTxnId(), label.getLabel()));
+              label.getDatabaseId(),
+              label.getTableId(),
+              label.getTxnId(),
+              label.getLabel(),
+              label.getPossiblyRemoved()));
     }
   }
 

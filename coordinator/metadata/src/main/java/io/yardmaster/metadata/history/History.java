@@ -99,21 +99,14 @@ public record History(VersionedStore store, MetadataImage image) {
 
   /** Returns the taken labels above {@code previousLabel}, lazily and in byte order. */
   public Stream<ExportedLabel> streamLabelsAfter(long databaseId, String previousLabel) {
-    LoadLocator locator = new LoadLocator(this);
+    LabelExporter exporter = new LabelExporter(this);
     ByteString startKey = VersionedStore.getSuccessor(createLabelKey(databaseId, previousLabel));
     return store
         .scanPrefix(createLabelKey(databaseId, ""), startKey, LabelStatus.parser())
         .map(this::addState)
         .filter(status -> !isReleased(databaseId, status))
-        .filter(label -> label.getState() != TransactionState.ABORTED)
-        .map(
-            label ->
-                ExportedLabel.newBuilder()
-                    .setDatabaseId(databaseId)
-                    .setTableId(locator.getExportedTableId(label))
-                    .setTxnId(label.getTxnId())
-                    .setLabel(label.getLabel())
-                    .build());
+        .filter(exporter::isExported)
+        .map(label -> exporter.exportLabel(databaseId, label));
   }
 
   public void putLabel(LoadLabel label, TransactionStatus transaction) {
@@ -193,6 +186,9 @@ public record History(VersionedStore store, MetadataImage image) {
     for (ExportedLabel label : labels) {
       LabelStatus.Builder status =
           LabelStatus.newBuilder().setLabel(label.getLabel()).setTxnId(label.getTxnId());
+      if (image.supports(Feature.MANIFEST_VERSION_3)) {
+        status.setPossiblyRemoved(label.getPossiblyRemoved());
+      }
       if (label.getCommitted()) {
         status.setState(TransactionState.COMMITTED).setTableId(label.getTableId());
       }

@@ -94,13 +94,21 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   private static BlockBasedTableConfig createTableConfig(BloomFilter filter) {
- return new BlockBasedTableConfig().setFilterPolicy(filter).setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true).setCacheIndexAndFilterBlocks(true);
-}
+    return new BlockBasedTableConfig()
+        .setFilterPolicy(filter)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true);
+  }
 
-/** Reads a checkpoint's table file or manifest, and describes what fails RocksDB's checksums. */
+  /** Reads a checkpoint's table file or manifest, and describes what fails RocksDB's checksums. */
   public static Optional<String> findDamage(Path file) throws IOException {
     // Without the filter policy, RocksDB does not verify the partitions of the filter.
-try (BloomFilter readFilter = new BloomFilter(BLOOM_BITS_PER_KEY); Options readOptions = new Options().setMaxOpenFiles(MAX_OPEN_FILES).setTableFormatConfig(createTableConfig(readFilter))) {
+    try (BloomFilter readFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+        Options readOptions =
+            new Options()
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setTableFormatConfig(createTableConfig(readFilter))) {
       if (isTableFile(file)) {
         try (SstFileReader reader = new SstFileReader(readOptions)) {
           reader.open(file.toString());

@@ -48,7 +48,10 @@ class RocksDbStoreDamageTest {
         store.restoreCheckpoint(checkpoint);
         entries.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
       } catch (IOException | UncheckedIOException e) {
-        failureCount++; assertThat(RocksDbStore.findDamage(tableFile)).as("trial=%d: %s", trial, e.getCause()).isPresent();
+        failureCount++;
+        assertThat(RocksDbStore.findDamage(tableFile))
+            .as("trial=%d: %s", trial, e.getCause())
+            .isPresent();
       }
     }
 

@@ -113,11 +113,18 @@ public final class Authenticator {
    * Verifies a plain-text password without blocking; the future is normally complete on return. It
    * fails with {@code AUTHENTICATION_FAILED}, or with {@code UNAVAILABLE} until an adoption ends.
    */
-  public CompletableFuture<Identity> authenticate(String user, String password, InetAddress address) {
- return verifyLogin(user, password, address).thenApply(identity -> { localImage.get().requireNoPendingAdoption(); return identity; });
-}
+  public CompletableFuture<Identity> authenticate(
+      String user, String password, InetAddress address) {
+    return verifyLogin(user, password, address)
+        .thenApply(
+            identity -> {
+              localImage.get().requireNoPendingAdoption();
+              return identity;
+            });
+  }
 
-private CompletableFuture<Identity> verifyLogin(String user, String password, InetAddress address) {
+  private CompletableFuture<Identity> verifyLogin(
+      String user, String password, InetAddress address) {
     Long barrierNanos = lastBarrierNanos;
     if (barrierNanos != null && ticker.read() - barrierNanos < MAX_HTTP_STALENESS.toNanos()) {
       Login login = new Login(localImage.get(), user, address, /* isCurrent= */ true);
@@ -241,8 +248,8 @@ private CompletableFuture<Identity> verifyLogin(String user, String password, In
       failureCounter.increment();
       AuditLog.recordLogin(identity, ErrorCode.AUTHENTICATION_FAILED.name());
       // The adoption may yet bring this account or password.
-localImage.get().requireNoPendingAdoption();
-throw createError(ErrorCode.AUTHENTICATION_FAILED, "Access denied for user %s", identity);
+      localImage.get().requireNoPendingAdoption();
+      throw createError(ErrorCode.AUTHENTICATION_FAILED, "Access denied for user %s", identity);
     }
   }
 }
