@@ -19,7 +19,11 @@ class AlteredTableExportTest {
   @Test
   void keepsTemporaryPartitionAndTimeOfAddedColumn() throws IOException {
     try (CutOverFixture fixture =
-        new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3))) {
+        new CutOverFixture(
+            TestCluster.builder()
+                .putCoordinatorSetting("bootstrap_feature_level", "2")
+                .setCoordinatorCount(1)
+                .setNodeCount(3))) {
       fixture.adoptTier();
       executeSql(
           fixture,

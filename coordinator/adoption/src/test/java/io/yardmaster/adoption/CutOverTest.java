@@ -231,7 +231,7 @@ class CutOverTest {
     String command = "adopt run --manifest " + tier.manifestFile;
     assertRefused(fixture.interruptCommand(command, "Importing the catalog"), "Interrupted");
     assertThatThrownBy(() -> fixture.getClient().executeSql("CREATE DATABASE early"))
-        .hasMessageContaining("adoption is unfinished");
+        .hasMessageContaining("awaits its adoption");
 
     assertThat(fixture.runCommand(command).requireSuccess()).contains("Adopted 4 nodes");
 
