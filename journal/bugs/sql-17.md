@@ -14,4 +14,7 @@ has no order, and a SUM can overflow in a group that no outer row has. The manua
 **Cost.** A subquery such as `(SELECT sum(a * b) ... WHERE t.k = o.k)` reads its outer query a second time, and so do the semi joins below a
 domain.
 
+The exact domain made one of 3,000 generated queries so large that it exceeded the memory limit of expressions. So a repeated
+relation of over 100 operators, most of them copies, is shared too, and `PlanCost` counts a shared relation once.
+
 **Test.** `repeated-relations.test`. `NondeterministicCorrelationTest` expects a shared relation where it expected a refusal.

@@ -7,6 +7,7 @@ import com.google.common.graph.Traverser;
 import io.yardmaster.planner.plan.LogicalPlan;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +74,18 @@ class NondeterministicCorrelationTest {
       })
   void plansDeterministicValue(String outerQuery) {
     assertThat(findCauses(INEQUALITY_QUERY.formatted(outerQuery))).isEmpty();
+  }
+
+  @Test
+  void sharesOuterQueryThatNestedDomainsWouldMultiply() {
+    String sql = "select hub v from hubs";
+    for (int level = 0; level < 5; level++) {
+      sql =
+          "select v from (%s) o where v > (select count(*) from hubs h where h.hub < o.v)"
+              .formatted(sql);
+    }
+
+    assertThat(findCauses(sql)).contains("many copies of its operators");
   }
 
   private List<String> findCauses(String sql) {

@@ -1,5 +1,7 @@
 package io.yardmaster.planner.optimizer;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.SharedNode;
@@ -24,7 +26,8 @@ import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /**
- * The relations of one plan that are computed once, because two evaluations could differ.
+ * The relations of one plan that are computed once, because two evaluations could differ or its
+ * copies would multiply.
  *
  * <p>The binder gives an operator several parents wherever they must see the same rows: for the
  * references to a common table expression or view, for grouping sets, and for a subquery's domain.
@@ -32,6 +35,9 @@ import org.apache.calcite.util.ImmutableBitSet;
  * parallel.
  */
 final class SharedRelations {
+  /** A larger tree is shared if it consists mostly of copies, as nested subquery domains do. */
+  private static final int MAX_COPIED_OPERATOR_COUNT = 100;
+
   private final Algebra algebra;
   private final UnaryOperator<RelNode> preparation;
   private final IdentityHashMap<RelNode, List<RelNode>> parents = new IdentityHashMap<>();
@@ -147,7 +153,18 @@ final class SharedRelations {
                                 algebra.getConverter(), node, columns.asList()))
                     .stream())
         .skip(1)
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                hasManyCopies(node)
+                    ? Optional.of("many copies of its operators")
+                    : Optional.empty());
+  }
+
+  private static boolean hasManyCopies(RelNode root) {
+    List<RelNode> operators =
+        ImmutableList.copyOf(Traverser.forTree(RelNode::getInputs).breadthFirst(root));
+    return operators.size() > Math.max(MAX_COPIED_OPERATOR_COUNT, 2 * Set.copyOf(operators).size());
   }
 
   private static ImmutableBitSet findUsedColumns(RelNode parent, RelNode input) {

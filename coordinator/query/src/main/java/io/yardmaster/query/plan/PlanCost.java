@@ -13,7 +13,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +77,7 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
   }
 
   public static PlanCost estimate(LogicalPlan plan, Catalog catalog) {
-    Subtree subtree = new Subtree(plan, catalog);
+    Subtree subtree = new Subtree(plan, catalog, new HashMap<>());
     return new PlanCost(subtree.memoryBytes, subtree.stepsPerRow, subtree.nodeCount);
   }
 
@@ -96,9 +98,14 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
     /** By output column: a bound on the bytes of a string, or 0 for another type. */
     long[] lengths = {};
 
-    Subtree(LogicalPlan plan, Catalog catalog) {
+    /** {@code sharedLengths} has, by id, the shared relations that are already counted. */
+    Subtree(LogicalPlan plan, Catalog catalog, Map<Integer, long[]> sharedLengths) {
+      if (plan instanceof LogicalPlan.Shared shared && sharedLengths.containsKey(shared.id())) {
+        lengths = sharedLengths.get(shared.id());
+        return;
+      }
       for (LogicalPlan input : plan.getInputs()) {
-        addInput(new Subtree(input, catalog), plan instanceof LogicalPlan.UnionAll);
+        addInput(new Subtree(input, catalog, sharedLengths), plan instanceof LogicalPlan.UnionAll);
       }
       switch (plan) {
         case LogicalPlan.Scan scan -> {
@@ -115,7 +122,8 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
         }
         // An element is a part of the argument that it replaces.
         case LogicalPlan.Explode _ -> lengths = Arrays.copyOf(lengths, plan.types().size());
-        case LogicalPlan.Sort _, LogicalPlan.Shared _, LogicalPlan.UnionAll _ -> {}
+        case LogicalPlan.Shared shared -> sharedLengths.put(shared.id(), lengths);
+        case LogicalPlan.Sort _, LogicalPlan.UnionAll _ -> {}
         case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
           // They select or concatenate their input, and the engine counts their memory.
           long maxLength = Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max);
