@@ -16,6 +16,7 @@ holding it. So a lagging member is accepted, and a disk of an earlier journal at
 - In a poll, a conflicting voter counts as silent. Counting it as empty would let two old disks outvote the current one.
 - A starting member sets its files aside only if a majority of *its own* voters belong to one other journal, which has a
   leader. Its own journal can then elect nobody. A leader's word is not enough: an old disk of a single voter leads too.
+  A running member without a leader polls for the same condition, and then deletes its watermark and exits.
 - A bootstrapped voter that has never had a term counts as one that lost its data, if another voter has a log.
 
 ## Forced recovery (every level)
@@ -27,7 +28,7 @@ Terms are then unique again, and Raft does the rest: a voter that returns cannot
 was rejected, because it would discard the disks that agree, and several forced voters would have to agree on it before an election.
 
 A member whose *committed* entries contradict the leader's exits before the library sees the request, and its next start sets
-its log and snapshots aside. Until then, it refuses a read index that it has reached only with entries of earlier terms.
+its log and snapshots aside. Until then, it refuses a read index from a term that it has not entered, or that it has reached only with entries of earlier terms.
 
 ## Id ranges
 

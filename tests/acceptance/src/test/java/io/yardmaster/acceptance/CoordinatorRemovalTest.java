@@ -72,6 +72,11 @@ class CoordinatorRemovalTest {
   void keepsServingAfterRefusedDrop() {
     assertThatThrownBy(() -> voter.client().executeSql(dropStatement))
         .hasMessageContaining("connect to another coordinator");
+    assertThatThrownBy(() -> otherClient.executeSql(dropStatement.replace("FOLLOWER", "OBSERVER")))
+        .hasMessageContaining("is a voter");
+    assertThatThrownBy(
+            () -> otherClient.executeSql(dropStatement.replace("DROP FOLLOWER", "ADD OBSERVER")))
+        .hasMessageContaining("is a voter");
     cluster.getProcess(cluster.getCoordinators().get(1)).kill();
     assertThatThrownBy(() -> otherClient.executeSql(dropStatement))
         .hasMessageContaining("only 1 of the remaining 2 voters");

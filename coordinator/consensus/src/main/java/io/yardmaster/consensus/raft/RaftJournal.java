@@ -253,11 +253,12 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
 
   private void superviseMember() {
     try {
+      RaftRequestRouter router = new RaftRequestRouter(context.server());
       VoterRecovery voterRecovery = inspectDisk();
       context
           .server()
           .register(MemberStateClient.GET_MEMBER_STATE, _ -> describeMember(requireNonNull(state)));
-      while (!voterRecovery.tryPrepareStart()) {
+      while (!voterRecovery.tryPrepareStart(router::getSenderAddresses)) {
         voterRecovery = inspectDisk();
       }
       DurableState durableState = requireNonNull(state);
@@ -267,7 +268,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
         if (closed) {
           return;
         }
-        journal = new RunningJournal(context, durableState, leadership, this::reportFatalError);
+        journal =
+            new RunningJournal(context, durableState, leadership, router, this::reportFatalError);
       }
       running = journal;
       leadership.enableAppends();
@@ -276,6 +278,9 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
         if (!durableState.isRecovering()) {
           voterRecovery.clearRecoveryState();
+          if (getLeader().isEmpty()) {
+            voterRecovery.checkJournalNotReplaced();
+          }
         } else if (getLeader().isEmpty()) {
           voterRecovery.refreshLogFloor(term -> journal.getMember().abandonTerm(term - 1));
         }

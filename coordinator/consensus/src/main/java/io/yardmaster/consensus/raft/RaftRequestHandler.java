@@ -1,7 +1,9 @@
 package io.yardmaster.consensus.raft;
 
+import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -19,7 +21,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.LogPositions;
-import io.yardmaster.rpc.PeerServer;
+import io.yardmaster.consensus.storage.PeerSets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -67,16 +69,16 @@ final class RaftRequestHandler implements AutoCloseable {
     identityCheck = new IdentityCheck(state);
   }
 
-  void registerMethods(PeerServer server) {
+  void registerMethods(RaftRequestRouter router) {
     Executor ioThread = Runnable::run;
     Executor virtualThread = Thread::startVirtualThread;
-    register(server, RaftMethod.APPEND_ENTRIES, ioThread, this::handleAppendEntries);
-    register(server, RaftMethod.HEARTBEAT, ioThread, this::handleAppendEntries);
-    register(server, RaftMethod.READ_INDEX, ioThread, this::handleReadIndex);
-    register(server, RaftMethod.REQUEST_VOTE, voteExecutor, (request, _) -> handleVote(request));
-    register(server, RaftMethod.TIMEOUT_NOW, voteExecutor, this::handleTimeoutNow);
-    register(server, RaftMethod.INSTALL_SNAPSHOT, virtualThread, this::handleInstallSnapshot);
-    register(server, RaftMethod.GET_FILE, virtualThread, FileService.getInstance()::handleGetFile);
+    register(router, RaftMethod.APPEND_ENTRIES, ioThread, this::handleAppendEntries);
+    register(router, RaftMethod.HEARTBEAT, ioThread, this::handleAppendEntries);
+    register(router, RaftMethod.READ_INDEX, ioThread, this::handleReadIndex);
+    register(router, RaftMethod.REQUEST_VOTE, voteExecutor, (request, _) -> handleVote(request));
+    register(router, RaftMethod.TIMEOUT_NOW, voteExecutor, this::handleTimeoutNow);
+    register(router, RaftMethod.INSTALL_SNAPSHOT, virtualThread, this::handleInstallSnapshot);
+    register(router, RaftMethod.GET_FILE, virtualThread, FileService.getInstance()::handleGetFile);
   }
 
   @Override
@@ -85,9 +87,9 @@ final class RaftRequestHandler implements AutoCloseable {
   }
 
   private <Q extends Message> void register(
-      PeerServer server, RaftMethod<Q> method, Executor executor, NodeMethod<Q> nodeMethod) {
-    server.register(
-        method.rpcMethod(),
+      RaftRequestRouter router, RaftMethod<Q> method, Executor executor, NodeMethod<Q> nodeMethod) {
+    router.setHandler(
+        method,
         request -> {
           ReplyClosure closure = new ReplyClosure();
           executor.execute(
@@ -149,8 +151,31 @@ final class RaftRequestHandler implements AutoCloseable {
       return node.handleRequestVoteRequest(request);
     }
     return preVoteArbiter
-        .tryAnswer(request, node::handlePreVoteRequest)
+        .tryAnswer(request, this::handlePreVote)
         .orElseGet(() -> createVoteResponse(false));
+  }
+
+  /** A pre-vote changes no state, so only liveness depends on the answer. */
+  private Message handlePreVote(RequestVoteRequest request) {
+    PeerId leader = node.getLeaderId();
+    if (node.getServerId().equals(leader)) {
+      // The library dates a leader's lease from its slowest live follower, and would grant the
+      // pre-vote of that follower. A leader without a majority steps down by itself.
+      return createVoteResponse(false);
+    }
+    PeerSets peerSets = state.getLatestPeerSets();
+    PeerId candidate = JRaftUtils.getPeerId(request.getServerId());
+    if (peerSets.voters().contains(candidate) || peerSets.previousVoters().contains(candidate)) {
+      return node.handlePreVoteRequest(request);
+    }
+    // The library refuses a candidate that was added by entries which this member has missed. Such
+    // a candidate's log is ahead, unlike that of a removed voter.
+    return createVoteResponse(
+        (leader == null || electionTimer.isOverdue())
+            && request.getTerm() >= state.getMember().getTerm()
+            && LogPositions.isBehind(
+                state.getLastPosition(),
+                LogPositions.of(request.getLastLogTerm(), request.getLastLogIndex())));
   }
 
   private RequestVoteResponse createVoteResponse(boolean granted) {

@@ -18,7 +18,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
-import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.storage.DurableState;
@@ -68,8 +67,7 @@ final class RaftRequestSender {
         new Invocation(address, Comparators.max(timeout, MIN_TIMEOUT), callback);
     switch (message) {
       // A leader that steps down stops its heartbeats only after it has stored the next term. With
-      // a
-      // hung disk they would prevent every election.
+      // a hung disk they would prevent every election.
       case AppendEntriesRequest request when state.hasLeftTerm(request.getTerm()) ->
           invocation.fail(
               new YardmasterException(
@@ -139,10 +137,12 @@ final class RaftRequestSender {
   }
 
   /** Refuses an index that this log may have reached with entries that the leader does not have. */
-  private void checkReadIndex(long readIndex) {
-    LogPosition lastPosition = state.getLastPosition();
-    if (readIndex <= lastPosition.getIndex()
-        && lastPosition.getTerm() < state.getMember().getTerm()) {
+  private void checkReadIndex(long readIndex, long leaderTerm) {
+    // Until this member is in the leader's term, it still accepts entries of an earlier leader.
+    long term = state.getMember().getTerm();
+    if (leaderTerm == 0
+        || leaderTerm > term
+        || (state.getLastPosition().getTerm() < term && readIndex <= node.getLastLogIndex())) {
       throw new YardmasterException(
           ErrorCode.UNAVAILABLE, "This coordinator has no entry of the master's term yet");
     }
@@ -155,9 +155,7 @@ final class RaftRequestSender {
    * the leader's.
    */
   private void commitReadIndex(ReadIndexRequest request, long readIndex, long leaderTerm) {
-    if (leaderTerm > 0
-        && node.getLastCommittedIndex() < readIndex
-        && readIndex <= node.getLastLogIndex()) {
+    if (node.getLastCommittedIndex() < readIndex && readIndex <= node.getLastLogIndex()) {
       node.handleAppendEntriesRequest(
           AppendEntriesRequest.newBuilder()
               .setGroupId(request.getGroupId())
@@ -251,7 +249,7 @@ final class RaftRequestSender {
         if (request instanceof ReadIndexRequest read
             && response instanceof ReadIndexResponse result
             && result.getSuccess()) {
-          checkReadIndex(result.getIndex());
+          checkReadIndex(result.getIndex(), stableTerm);
           commitReadIndex(read, result.getIndex(), stableTerm);
         } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
           snapshots.getFollowerPositions().recordPosition(address, append.getPrevLogIndex());

@@ -72,6 +72,7 @@ final class RunningJournal implements AutoCloseable {
       JournalContext context,
       DurableState state,
       LeadershipTracker leadership,
+      RaftRequestRouter router,
       Consumer<Throwable> fatalErrorHandler) {
     this.context = context;
     this.state = state;
@@ -117,7 +118,7 @@ final class RunningJournal implements AutoCloseable {
             electionTimer,
             preVoteArbiter,
             new DivergenceCheck(node, state, context.directory(), fatalErrorHandler));
-    requestHandler.registerMethods(context.server());
+    requestHandler.registerMethods(router);
     context.server().register(MembershipManager.JOIN, membership::handleJoin);
   }
 

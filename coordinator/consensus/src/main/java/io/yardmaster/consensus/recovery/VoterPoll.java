@@ -126,8 +126,12 @@ record VoterPoll(
     LogPosition floor = getLogFloor();
     if (getVoterAddresses().equals(Set.of(ownAddress))
         && statesByAddress.values().stream()
-            .anyMatch(state -> state.getCommittedVoters().getIndex() > floor.getIndex())) {
-      return true; // An observer has applied more than the only voter holds.
+            .anyMatch(
+                state ->
+                    state.getCommittedVoters().getIndex() > floor.getIndex()
+                        || LogPositions.isBehind(floor, state.getLastLogAtStart()))) {
+      return true; // An observer has applied, or may have before its restart, more than the only
+      // voter holds.
     }
     long lossCount =
         streamVoterStates()

@@ -1,6 +1,8 @@
 package io.yardmaster.consensus.recovery;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Epochs;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +52,17 @@ public final class VoterRecovery {
       "'yardmaster force-recovery --config FILE' continues with the disks that answer, and can lose acknowledged loads.";
 
   private final String ownAddress;
-  private final List<String> configuredPeers;
   private final boolean observer;
   private final Duration replacementDelay;
   private final JournalDirectory directory;
   private final DiskInspection disk;
   private final DurableState state;
   private final MemberStateClient client;
+  private final ReplacedJournalCheck replacedJournalCheck;
+
+  /** The {@code peers} setting, and the addresses that {@link #tryPrepareStart} has added. */
+  private List<String> peers;
+
   private Set<String> polledVoters = Set.of();
   private volatile String waitReason = "";
 
@@ -68,20 +75,24 @@ public final class VoterRecovery {
       DiskInspection disk,
       MemberStateClient client) {
     this.ownAddress = settings.get(CoordinatorSettings.RPC_ADDRESS);
-    this.configuredPeers = settings.get(ConsensusSettings.PEERS);
+    this.peers = settings.get(ConsensusSettings.PEERS);
     this.observer = settings.get(ConsensusSettings.OBSERVER);
     this.replacementDelay = settings.get(ConsensusSettings.VOTER_REPLACEMENT_DELAY);
     this.directory = directory;
     this.disk = disk;
     this.state = disk.state();
     this.client = client;
+    replacedJournalCheck = new ReplacedJournalCheck(client, state, ownAddress);
   }
 
   /**
    * Returns true once the member record and the log floor are such that Raft may start, or false if
    * the disk must be inspected again.
+   *
+   * @param senderAddresses the leaders and candidates that have called this member so far
    */
-  public boolean tryPrepareStart() throws IOException, InterruptedException {
+  public boolean tryPrepareStart(Supplier<Set<String>> senderAddresses)
+      throws IOException, InterruptedException {
     if (disk.current()) {
       state.setLogFloor(LogPositions.START);
       return true;
@@ -104,6 +115,10 @@ public final class VoterRecovery {
       if (canTrustPoll(poll)) {
         adoptFloor(poll);
         break;
+      }
+      if (Set.of(ownAddress).containsAll(poll.getVoterAddresses())) {
+        // The lost files may have been all that named the voters that were added later.
+        peers = ImmutableSet.copyOf(Iterables.concat(peers, senderAddresses.get())).asList();
       }
       boolean voter = poll.getVoterAddresses().contains(ownAddress);
       if (!poll.hasLeader()) {
@@ -141,6 +156,11 @@ public final class VoterRecovery {
     }
   }
 
+  /** Throws if another journal has replaced this one. Call it while the member has no leader. */
+  public void checkJournalNotReplaced() throws IOException {
+    replacedJournalCheck.checkJournal(peers);
+  }
+
   /** Clears what only a recovering member needs. Call it while the member is not recovering. */
   public void clearRecoveryState() throws IOException {
     waitReason = "";
@@ -160,11 +180,11 @@ public final class VoterRecovery {
 
   /** Returns the configured peers and the voters that the last poll found. */
   public Set<String> getKnownAddresses() {
-    return Sets.union(Set.copyOf(configuredPeers), polledVoters);
+    return Sets.union(Set.copyOf(peers), polledVoters);
   }
 
   private VoterPoll pollVoters() throws InterruptedException {
-    VoterPoll poll = client.pollVoters(ownAddress, configuredPeers);
+    VoterPoll poll = client.pollVoters(ownAddress, peers);
     polledVoters = poll.getVoterAddresses();
     String reason = poll.isConclusive() ? "" : describeWait(poll);
     if (!reason.isEmpty() && !reason.equals(waitReason)) {
@@ -245,7 +265,7 @@ public final class VoterRecovery {
     }
     if (poll.getVoterAddresses().isEmpty()) {
       return "No journal was found in %s or on peers=%s. For a new cluster, run 'yardmaster bootstrap --config FILE' once for each voter, and start them again."
-          .formatted(directory.root(), configuredPeers);
+          .formatted(directory.root(), peers);
     }
     if (!poll.getUnresponsiveAddresses().isEmpty()) {
       return "The journal in %s cannot be proven current, so this coordinator waits for the %s %s. If they are lost for good, %s"

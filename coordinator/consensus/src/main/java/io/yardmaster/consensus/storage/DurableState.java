@@ -2,6 +2,7 @@ package io.yardmaster.consensus.storage;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.google.common.collect.Comparators;
 import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.LogPosition;
@@ -32,6 +33,7 @@ public final class DurableState {
   private volatile long latestTerm;
   private @Nullable LogPosition logFloor;
   private @Nullable LogPosition lastLogBeforeLoss;
+  private LogPosition lastLogAtStart;
   private boolean started;
 
   DurableState(
@@ -45,6 +47,7 @@ public final class DurableState {
     this.member = member;
     this.log = log;
     this.lastLogBeforeLoss = lastLogBeforeLoss;
+    lastLogAtStart = log.getLastPosition();
   }
 
   /** Deletes the watermark of the previous process, before recovery changes the disk. */
@@ -136,6 +139,7 @@ public final class DurableState {
 
   synchronized void removeEntriesAfter(LogPosition lastKeptPosition) throws IOException {
     log.removeEntriesAfter(lastKeptPosition);
+    lastLogAtStart = Comparators.min(lastLogAtStart, log.getLastPosition(), LogPositions.ORDER);
     updateWatermark();
   }
 
@@ -165,6 +169,7 @@ public final class DurableState {
     MemberState.Builder state =
         log.describeLog(appliedIndex)
             .setTerm(member.getTerm())
+            .setLastLogAtStart(lastLogAtStart)
             .setJournal(describeJournal())
             .addAllObserverAddresses(getLatestPeerSets().toMembership().observers());
     if (member.getDataLost() && isRecovering()) {

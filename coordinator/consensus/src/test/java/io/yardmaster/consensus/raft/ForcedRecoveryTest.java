@@ -94,6 +94,58 @@ class ForcedRecoveryTest extends JournalFixture {
     waitForDetail(voter, "A majority of the voters");
   }
 
+  @Test
+  void onlyVoterWaitsForOperatorIfRebootedObserverHoldsMore() throws IOException {
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    appendLines(10);
+    assertNothingLost();
+
+    voter.restoreDisk();
+    voter.rebootMachine();
+    observer.rebootMachine();
+    observer.start();
+    voter.start();
+
+    waitForDetail(voter, "A majority of the voters");
+  }
+
+  @Test
+  void onlyVoterWithCurrentDiskStartsAfterRebootOfAllMachines() throws IOException {
+    startCluster(1);
+    startNewMember(MemberRole.OBSERVER);
+    appendLines(10);
+    assertNothingLost();
+
+    for (TestMember member : members) {
+      member.rebootMachine();
+    }
+    members.forEach(TestMember::start);
+
+    appendLines(1);
+    assertNothingLost();
+  }
+
+  @Test
+  void unlistedObserverAnswersNoReadFromDiscardedEntries() throws IOException {
+    TestMember voter = startCluster(1);
+    appendLines(1);
+    voter.backUpDisk();
+    // The observer keeps its leader for the whole test, as a paused one would.
+    settings = settings.with(ConsensusSettings.ELECTION_TIMEOUT, "60s");
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    appendLines(20);
+    assertNothingLost();
+    observer.blockCallsTo(voter);
+
+    forceOldDisks(List.of(voter));
+    observer.healNetwork();
+
+    assertThat(tryReadLines(observer)).isEmpty();
+  }
+
   /** Loses all acknowledged lines, and appends a new one. */
   private void forceOldDisks(List<TestMember> voters) throws IOException {
     for (TestMember voter : voters) {

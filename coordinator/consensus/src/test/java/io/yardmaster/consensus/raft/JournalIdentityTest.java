@@ -100,6 +100,29 @@ class JournalIdentityTest extends JournalFixture {
     assertNoLeaderIsElected();
   }
 
+  @Test
+  void observerWithCurrentDiskOfReplacedJournalStopsAndIsRefilled() throws IOException {
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    appendLines(20);
+    assertNothingLost();
+    observer.kill();
+    bootstrapAgain(voter);
+    acknowledgedLines.clear();
+    voter.start();
+    appendLines(1);
+
+    observer.start();
+
+    waitUntil("the observer stops", () -> observer.getFatalError().isDone());
+    assertThat(observer.takeFatalError()).hasMessageContaining("replaced this journal");
+    observer.kill();
+    observer.start();
+    assertNothingLost();
+    assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
+    assertThat(listFiles(observer.journalDirectory.root(), "damaged-*")).hasSize(1);
+  }
+
   /** Backs up a journal, replaces it with a shorter one, and returns the new leader. */
   private TestMember replaceJournal() throws IOException {
     startCluster(3);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.MemberRole;
 import java.io.IOException;
@@ -191,5 +192,46 @@ class MembershipTest extends JournalFixture {
     assertThat(catchUpWriteCount).isPositive();
     assertThat(leader.getJournal().getLeader()).contains(new Leader(leader.address, term));
     assertNothingLost();
+  }
+
+  @Test
+  void voterThatMissedReplacementElectsNewVoter() {
+    TestMember leader = startCluster(3);
+    TestMember replacedVoter = listOthers(leader).getFirst();
+    TestMember laggard = listOthers(leader).getLast();
+    appendLines(1);
+    assertNothingLost();
+    laggard.kill();
+    TestMember newVoter = startNewMember(MemberRole.VOTER);
+    runOnLeader(journal -> journal.addMember(newVoter.address, MemberRole.VOTER));
+    runOnLeader(journal -> journal.removeMember(replacedVoter.address));
+    replacedVoter.kill();
+    appendLines(1);
+    assertNothingLost();
+
+    leader.kill();
+    laggard.start();
+
+    appendLines(1);
+    assertNothingLost();
+  }
+
+  @Test
+  void leaderGrantsNoPreVoteToUnreachableFollower() {
+    startCluster(3);
+    for (int i = 0; i < 4; i++) {
+      appendLines(1);
+      assertNothingLost();
+      TestMember leader = waitForLeader();
+      TestMember follower = listOthers(leader).getFirst();
+
+      isolateMember(follower);
+      follower.healNetwork();
+      follower.blockCallsTo(listOthers(leader).getLast());
+
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1500));
+      assertThat(follower.hasState(JournalStatus.State.LEADER)).isFalse();
+      healNetwork();
+    }
   }
 }

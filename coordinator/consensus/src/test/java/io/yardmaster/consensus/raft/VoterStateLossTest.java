@@ -233,6 +233,28 @@ class VoterStateLossTest extends JournalFixture {
     assertThat(victim.getJournal().getMembership().voters()).hasSize(5);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT_DAMAGED", "EMPTY"})
+  void firstVoterOfGrownClusterRecoversWithItsOriginalPeers(DiskFault fault) throws IOException {
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "50");
+    TestMember firstVoter = startCluster(1);
+    for (int i = 0; i < 2; i++) {
+      TestMember voter = startNewMember(MemberRole.VOTER);
+      runOnLeader(journal -> journal.addMember(voter.address, MemberRole.VOTER));
+    }
+    assertNothingLost();
+    for (int i = 0; i < 3; i++) {
+      appendUntilNextSnapshot(firstVoter);
+    }
+    assertNothingLost();
+
+    injectFault(firstVoter, fault);
+    firstVoter.start();
+
+    appendLines(1);
+    assertNothingLost();
+  }
+
   private static void injectFault(TestMember member, DiskFault fault) throws IOException {
     member.kill();
     JournalDirectory files = member.journalDirectory;

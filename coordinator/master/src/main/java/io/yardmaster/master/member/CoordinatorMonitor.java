@@ -105,14 +105,31 @@ public final class CoordinatorMonitor {
   public CompletableFuture<?> changeMembership(AdminRequest request) {
     return switch (request.getKindCase()) {
       case ADD_VOTER -> journal.addMember(request.getAddVoter(), MemberRole.VOTER);
-      case ADD_OBSERVER -> journal.addMember(request.getAddObserver(), MemberRole.OBSERVER);
-      case REMOVE_COORDINATOR -> removeCoordinator(request.getRemoveCoordinator());
+      case ADD_OBSERVER -> {
+        checkNotVoter(request.getAddObserver());
+        yield journal.addMember(request.getAddObserver(), MemberRole.OBSERVER);
+      }
+      case REMOVE_COORDINATOR -> {
+        if (request.getObserverOnly()) {
+          checkNotVoter(request.getRemoveCoordinator());
+        }
+        yield removeCoordinator(request.getRemoveCoordinator());
+      }
       case TRANSFER_MASTER ->
           transferMaster(request.getTransferMaster(), request.getRequestEpoch());
       default ->
           throw new YardmasterException(
               ErrorCode.INVALID_ARGUMENT, request.getKindCase() + " is no membership change");
     };
+  }
+
+  private void checkNotVoter(String address) {
+    if (journal.getMembership().voters().contains(address)) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The coordinator at %s is a voter, not an observer; only ALTER SYSTEM DROP FOLLOWER removes a voter"
+              .formatted(address));
+    }
   }
 
   private CompletableFuture<?> removeCoordinator(String address) {

@@ -108,7 +108,9 @@ public final class ClusterStatements {
           request.setTransferMaster(
               transfer.STRING_LITERAL() == null ? "" : decodeAddress(transfer.stop));
       case ChangeCoordinatorsContext change when change.drop != null ->
-          request.setRemoveCoordinator(decodeAddress(change.stop));
+          request
+              .setRemoveCoordinator(decodeAddress(change.stop))
+              .setObserverOnly(change.observer != null);
       case ChangeCoordinatorsContext change when change.observer != null ->
           request.setAddObserver(decodeAddress(change.stop));
       case ChangeCoordinatorsContext change -> request.setAddVoter(decodeAddress(change.stop));
