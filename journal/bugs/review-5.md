@@ -16,3 +16,4 @@ measured.
 
 **Test.** `InputFormatTest.limitsTheHeaderOfEachGzipMember`, and `HeapExhaustionTest.boundsMemoryOfGzipHeader`, `boundsMemoryOfJsonKeys` and
 `boundsMemoryOfQuotedFields`.
+The last two were not seen failing; the tester's scripts for them failed before the fix, and pass now.
