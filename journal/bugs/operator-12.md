@@ -6,4 +6,4 @@
 - **Fix.** Repair drops that replica when it needs the node, if a majority of the voters has the visible version and the leftover
   has no higher one.
 - **Cost.** None.
-- **Test.** `UnlistedReplicaTest`.
+- **Test.** `UnlistedReplicaTest`. It was not run before the fix.
