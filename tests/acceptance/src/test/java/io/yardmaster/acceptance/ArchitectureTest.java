@@ -114,7 +114,7 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The exceptions hold Raft's tasks, a socket's bytes, password checks and disk space. */
+  /** The exceptions hold Raft's tasks, a socket's bytes and password checks. */
   @Test
   void keepsHeapSizingAndRequestQueuesInAdmission() {
     noClasses()
@@ -125,7 +125,7 @@ class ArchitectureTest {
                 .toArray(String[]::new))
         .and()
         .haveNameNotMatching(
-            ".*\\.(SerialExecutors|ChannelInput|Authenticator|KafkaConnectorRoute|SpooledLoadBody)")
+            ".*\\.(SerialExecutors|ChannelInput|Authenticator)")
         .should()
         .callMethod(Runtime.class, "maxMemory")
         .orShould()

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +27,7 @@ final class KafkaConnectorRoute implements HttpRoute {
   private static final Logger logger = LoggerFactory.getLogger(KafkaConnectorRoute.class);
   private static final String LABEL_SEPARATOR = "__KC_";
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
+  private static final long SPOOL_CAPACITY_BYTES = 2L << 30;
   private static final long MEAN_RETRY_DELAY_MILLIS = 1000;
 
   private static final ImmutableSet<String> LOADED_STATUSES =
@@ -40,15 +40,15 @@ final class KafkaConnectorRoute implements HttpRoute {
   }
 
   private final AttemptFactory attempts;
-  private final Semaphore freeSpoolBytes;
+  private final SpoolSpace spoolSpace;
 
   KafkaConnectorRoute(AttemptFactory attempts) {
-    this(attempts, new Semaphore(Integer.MAX_VALUE));
+    this(attempts, new SpoolSpace(SPOOL_CAPACITY_BYTES));
   }
 
-  KafkaConnectorRoute(AttemptFactory attempts, Semaphore freeSpoolBytes) {
+  KafkaConnectorRoute(AttemptFactory attempts, SpoolSpace spoolSpace) {
     this.attempts = attempts;
-    this.freeSpoolBytes = freeSpoolBytes;
+    this.spoolSpace = spoolSpace;
   }
 
   @Override
@@ -60,7 +60,7 @@ final class KafkaConnectorRoute implements HttpRoute {
     }
     // Only a common label keeps two attempts from both taking effect.
     String label = findLabel(call).orElseGet(() -> UUID.randomUUID().toString());
-    try (SpooledLoadBody spooled = new SpooledLoadBody(call.body(), freeSpoolBytes)) {
+    try (SpooledLoadBody spooled = new SpooledLoadBody(call.body(), spoolSpace)) {
       return repeatLoad(call.withHeader("label", label), spooled).withStatus(200).toFuture();
     } catch (IOException | RuntimeException e) {
       logger.error("A load of the Kafka connector failed", e);

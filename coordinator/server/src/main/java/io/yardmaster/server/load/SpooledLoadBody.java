@@ -12,8 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +29,12 @@ final class SpooledLoadBody implements LoadBody, Closeable {
 
   private final RequestBody request;
   private final LoadBody source;
-  private final Semaphore freeBytes;
+  private final SpoolSpace space;
   private @Nullable FileChannel file;
-  private int reservedBytes;
-  private int spooledBytes;
+  private long reservedBytes;
+  private long spooledBytes;
+  private long spaceDeadlineNanos;
+  private Runnable stallListener = () -> {};
   private Duration earlierAttemptTime = Duration.ZERO;
   private boolean opened;
 
@@ -43,11 +43,10 @@ final class SpooledLoadBody implements LoadBody, Closeable {
 
   private boolean repeatable = true;
 
-  /** {@code freeBytes} bounds the files of all bodies together. */
-  SpooledLoadBody(RequestBody request, Semaphore freeBytes) {
+  SpooledLoadBody(RequestBody request, SpoolSpace space) {
     this.request = request;
     source = new HttpLoadBody(request);
-    this.freeBytes = freeBytes;
+    this.space = space;
   }
 
   /**
@@ -57,9 +56,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
     try {
       // Only an authenticated load opens its body. Reading all of it reveals a close.
       byte[] bytes = new byte[8192];
-      while (opened
-          && repeatable
-          && (spooledBytes < reservedBytes || freeBytes.availablePermits() >= bytes.length)) {
+      while (opened && repeatable && tryReserve(bytes.length, /* mayWait= */ false)) {
         if (readSource(bytes, 0, bytes.length) < 0) {
           break;
         }
@@ -88,9 +85,10 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   @Override
   public InputStream openStream(Duration timeout, Runnable stallListener) {
     var _ = source.openStream(timeout, stallListener);
+    this.stallListener = stallListener;
     if (!opened) {
       opened = true;
-      reserveWholeBody(timeout.minus(earlierAttemptTime).dividedBy(2));
+      spaceDeadlineNanos = System.nanoTime() + timeout.minus(earlierAttemptTime).toNanos() / 2;
     }
     return new InputStream() {
       private long position;
@@ -122,27 +120,47 @@ final class SpooledLoadBody implements LoadBody, Closeable {
 
   @Override
   public void close() throws IOException {
-    freeBytes.release(reservedBytes);
+    space.release(reservedBytes);
     if (file != null) {
       file.close();
     }
   }
 
-  /** Waits for space, since a refusal would lose a body that was read without a copy. */
-  private void reserveWholeBody(Duration timeout) {
+  /**
+   * Reserves space for the next {@code byteCount} bytes. It is worth a wait, since a refusal would
+   * lose a body that was read without a copy. A body of unknown or excessive length, or past {@link
+   * #spaceDeadlineNanos}, takes what is free and never waits.
+   */
+  private boolean tryReserve(int byteCount, boolean mayWait) throws InterruptedIOException {
     long length = source.estimateLength();
-    if (length > Integer.MAX_VALUE) {
-      return;
+    boolean canFit = length > 0 && space.canHold(length);
+    long neededBytes = Math.min(spooledBytes + byteCount, canFit ? length : Long.MAX_VALUE);
+    long missingBytes = neededBytes - reservedBytes;
+    if (missingBytes <= 0) {
+      return true;
     }
+    Duration timeout = Duration.ofNanos(spaceDeadlineNanos - System.nanoTime());
+    boolean needsWholeBody = canFit && timeout.isPositive();
     try {
-      mayHaveUnreadClose |= freeBytes.availablePermits() < length;
-      if (freeBytes.tryAcquire((int) length, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        reservedBytes = (int) length;
+      if (!space.tryAcquire(
+          missingBytes, reservedBytes, needsWholeBody ? length : neededBytes, Duration.ZERO)) {
+        if (!needsWholeBody || !mayWait) {
+          return false;
+        }
+        mayHaveUnreadClose = true;
+        stallListener.run();
+        boolean acquired = space.tryAcquire(missingBytes, reservedBytes, length, timeout);
+        RequestControl.restartCurrentSlice();
+        if (!acquired) {
+          return tryReserve(byteCount, /* mayWait= */ false);
+        }
       }
-      RequestControl.restartCurrentSlice();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for spool space");
     }
+    reservedBytes = neededBytes;
+    return true;
   }
 
   private int readSource(byte[] destination, int offset, int length) throws IOException {
@@ -167,12 +185,10 @@ final class SpooledLoadBody implements LoadBody, Closeable {
     }
   }
 
-  private boolean tryAppend(ByteBuffer bytes) {
-    int missingBytes = Math.max(0, bytes.remaining() - (reservedBytes - spooledBytes));
-    if (!freeBytes.tryAcquire(missingBytes)) {
+  private boolean tryAppend(ByteBuffer bytes) throws InterruptedIOException {
+    if (!tryReserve(bytes.remaining(), /* mayWait= */ true)) {
       return false;
     }
-    reservedBytes += missingBytes;
     spooledBytes += bytes.remaining();
     try {
       while (bytes.hasRemaining()) {

@@ -3,6 +3,7 @@ package io.yardmaster.server.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.common.CoordinatorSettings;
@@ -20,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,20 +76,18 @@ class KafkaConnectorRouteTest {
   }
 
   @Test
-  void loadWaitsForSpaceInFullSpool() throws IOException {
-    Semaphore freeBytes =
-        new Semaphore(0) {
-          @Override
-          public boolean tryAcquire(int permits, long timeout, TimeUnit unit) {
-            release(100); // Another load ends during the wait.
-            return tryAcquire(permits);
-          }
-        };
+  void loadWaitsForSpaceInFullSpool() throws IOException, InterruptedException {
+    SpoolSpace space = new SpoolSpace(16);
+    assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
+    Runnable endOtherLoadDuringWait =
+        () ->
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS)
+                .execute(() -> space.release(15));
     KafkaConnectorRoute.AttemptFactory attempts =
         (body, isRepeated) ->
             _ -> {
               int byteCount =
-                  body.openStream(Duration.ofMinutes(1), () -> {}).readAllBytes().length;
+                  body.openStream(Duration.ofMinutes(1), endOtherLoadDuringWait).readAllBytes().length;
               return HttpReply.ofText(
                       isRepeated ? 200 : 503, isRepeated ? "Loaded " + byteCount : "Refused")
                   .toFuture();
@@ -94,12 +95,45 @@ class KafkaConnectorRouteTest {
 
     assertThat(
             sendLoad(
-                new KafkaConnectorRoute(attempts, freeBytes),
+                new KafkaConnectorRoute(attempts, space),
                 CONNECTOR_LABEL,
                 "1,Cork",
                 /* closesOutput= */ false))
         .endsWith("Loaded 6");
-    assertThat(freeBytes.availablePermits()).isEqualTo(100);
+    assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
+  }
+
+  @Test
+  void declaredLengthsOfSlowUploadsLeaveSpoolToOtherLoads() throws IOException {
+    String firstBytes = "x".repeat(64 << 10); // A route starts once its request buffer is full.
+    CountDownLatch startedUploads = new CountDownLatch(2);
+    CompletableFuture<HttpReply> uploadReply = new CompletableFuture<>();
+    KafkaConnectorRoute route =
+        new KafkaConnectorRoute(
+            (body, isRepeated) ->
+                _ -> {
+                  var _ = body.openStream(Duration.ofSeconds(2), () -> {}).readNBytes(6);
+                  if (body.estimateLength() > 6) {
+                    startedUploads.countDown();
+                    return uploadReply;
+                  }
+                  return HttpReply.ofText(isRepeated ? 200 : 503, isRepeated ? "Loaded" : "Refused")
+                      .toFuture();
+                });
+    try (ExecutorService senders = Executors.newCachedThreadPool()) {
+      try {
+        for (int length : new int[] {1 << 30, (1 << 30) - 1}) {
+          var _ = senders.submit(() -> sendLoad(route, CONNECTOR_LABEL, firstBytes, length, /* closesOutput= */ false));
+        }
+        assertThat(Uninterruptibles.awaitUninterruptibly(startedUploads, Duration.ofMinutes(1)))
+            .isTrue();
+
+        assertThat(sendLoad(route, CONNECTOR_LABEL, "1,Cork", /* closesOutput= */ false))
+            .endsWith("Loaded");
+      } finally {
+        uploadReply.complete(HttpReply.ofText(200, "Ended"));
+      }
+    }
   }
 
   @Test
@@ -166,6 +200,12 @@ class KafkaConnectorRouteTest {
   private static String sendLoad(
       KafkaConnectorRoute route, String headers, String body, boolean closesOutput)
       throws IOException {
+    return sendLoad(route, headers, body, body.length(), closesOutput);
+  }
+
+  private static String sendLoad(
+      KafkaConnectorRoute route, String headers, String body, int contentLength, boolean closesOutput)
+      throws IOException {
     HttpRouter router = new HttpRouter();
     router.addRoute("PUT", "/load", route);
     String request =
@@ -174,7 +214,7 @@ class KafkaConnectorRouteTest {
             "PUT /load HTTP/1.0",
             "Authorization: Basic cm9vdDo=",
             "User-Agent: Apache-HttpClient/4.5.13",
-            "Content-Length: " + body.length(),
+            "Content-Length: " + contentLength,
             headers,
             "",
             body);
@@ -191,7 +231,9 @@ class KafkaConnectorRouteTest {
       if (closesOutput) {
         socket.shutdownOutput();
       }
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+      // The server keeps the connection open until the body is complete.
+      int replyLength = body.length() < contentLength ? 1 : Integer.MAX_VALUE;
+      return new String(socket.getInputStream().readNBytes(replyLength), UTF_8);
     }
   }
 }
