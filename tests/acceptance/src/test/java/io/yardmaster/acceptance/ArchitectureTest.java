@@ -124,8 +124,7 @@ class ArchitectureTest {
                 .map(ArchitectureTest::getPackagePattern)
                 .toArray(String[]::new))
         .and()
-        .haveNameNotMatching(
-            ".*\\.(SerialExecutors|ChannelInput|Authenticator)")
+        .haveNameNotMatching(".*\\.(SerialExecutors|ChannelInput|Authenticator)")
         .should()
         .callMethod(Runtime.class, "maxMemory")
         .orShould()

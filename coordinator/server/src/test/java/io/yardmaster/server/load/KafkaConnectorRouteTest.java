@@ -87,7 +87,9 @@ class KafkaConnectorRouteTest {
         (body, isRepeated) ->
             _ -> {
               int byteCount =
-                  body.openStream(Duration.ofMinutes(1), endOtherLoadDuringWait).readAllBytes().length;
+                  body.openStream(Duration.ofMinutes(1), endOtherLoadDuringWait)
+                      .readAllBytes()
+                      .length;
               return HttpReply.ofText(
                       isRepeated ? 200 : 503, isRepeated ? "Loaded " + byteCount : "Refused")
                   .toFuture();
@@ -123,7 +125,11 @@ class KafkaConnectorRouteTest {
     try (ExecutorService senders = Executors.newCachedThreadPool()) {
       try {
         for (int length : new int[] {1 << 30, (1 << 30) - 1}) {
-          var _ = senders.submit(() -> sendLoad(route, CONNECTOR_LABEL, firstBytes, length, /* closesOutput= */ false));
+          var _ =
+              senders.submit(
+                  () ->
+                      sendLoad(
+                          route, CONNECTOR_LABEL, firstBytes, length, /* closesOutput= */ false));
         }
         assertThat(Uninterruptibles.awaitUninterruptibly(startedUploads, Duration.ofMinutes(1)))
             .isTrue();
@@ -204,7 +210,11 @@ class KafkaConnectorRouteTest {
   }
 
   private static String sendLoad(
-      KafkaConnectorRoute route, String headers, String body, int contentLength, boolean closesOutput)
+      KafkaConnectorRoute route,
+      String headers,
+      String body,
+      int contentLength,
+      boolean closesOutput)
       throws IOException {
     HttpRouter router = new HttpRouter();
     router.addRoute("PUT", "/load", route);
