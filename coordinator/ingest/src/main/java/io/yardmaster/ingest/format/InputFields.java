@@ -12,10 +12,8 @@ import java.util.Objects;
  *
  * @param explicit whether the client listed the names; otherwise they are the table's columns
  * @param targets where each field is stored
- * @param ignoresDeleteMarker whether the load supplies no delete marker to the table
  */
-public record InputFields(
-    List<String> names, boolean explicit, List<Target> targets, boolean ignoresDeleteMarker) {
+public record InputFields(List<String> names, boolean explicit, List<Target> targets) {
   /** The kind of column that stores a field, which decides the text of a JSON value. */
   public enum Target {
     TEXT_COLUMN,
@@ -39,7 +37,7 @@ public record InputFields(
 
   /** Returns why a row is rejected whose field {@code name} marks it as deleted. */
   public static String describeIgnoredDeletion(String name) {
-    return "the key %s marks the row as deleted, but the load does not read it; for a UNIQUE KEY table, supply __DORIS_DELETE_SIGN__ with the header hidden_columns or columns; other tables take no deletions"
+    return "the key %s marks the row as deleted, but the load does not delete it; for a UNIQUE KEY table, supply __DORIS_DELETE_SIGN__ with the header hidden_columns or columns; other tables take no deletions"
         .formatted(name);
   }
 

@@ -176,7 +176,7 @@ final class JsonFieldExtractor {
           unknownKeys.add(key);
         }
         parser.nextToken();
-        if (child == null && node == root) {
+        if (child == null) {
           checkIgnoredMember(key, parser);
         }
         visitValue(parser, child);
@@ -190,10 +190,8 @@ final class JsonFieldExtractor {
 
   /** A delete that is loaded as a row would overwrite the stored values with NULL. */
   private void checkIgnoredMember(String key, JsonParser parser) throws IOException {
-    if (fields.ignoresDeleteMarker()
-        && InputFields.isDeleteMarker(key)
-        && InputFields.marksDeletion(parser.getText())) {
-      rejectionReason = InputFields.describeIgnoredDeletion(key);
+    if (InputFields.isDeleteMarker(key) && InputFields.marksDeletion(parser.getText())) {
+      row.setUnreadDeleteMarker(key);
     }
   }
 

@@ -13,6 +13,7 @@ public final class TextRow {
   private int presentCount;
   private int length;
   private long absorbedLineCount;
+  private @Nullable String unreadDeleteMarker;
 
   TextRow(int fieldCount) {
     values = new Text[fieldCount];
@@ -36,6 +37,15 @@ public final class TextRow {
   /** Returns the number of further lines if a stray quote may have joined several rows; else 0. */
   public long getAbsorbedLineCount() {
     return absorbedLineCount;
+  }
+
+  /** Returns the name of a key that marks the row as deleted and is no field, or null. */
+  public @Nullable String getUnreadDeleteMarker() {
+    return unreadDeleteMarker;
+  }
+
+  void setUnreadDeleteMarker(String name) {
+    unreadDeleteMarker = name;
   }
 
   void setAbsorbedLineCount(long lineCount) {
@@ -62,6 +72,7 @@ public final class TextRow {
     Arrays.fill(values, null);
     Arrays.fill(present, false);
     presentCount = 0;
+    unreadDeleteMarker = null;
     length = 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.yardmaster.ingest.stream;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,13 @@ final class ColumnMapping {
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<Integer> columnSlots = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
+
+  /** The fields that can mark a row as deleted without deleting it. */
   private final List<Integer> ignoredMarkerSlots = new ArrayList<>();
+
+  /** The index of the delete marker in a converted batch, or -1. */
+  private final int convertedMarkerIndex;
+
   private final @Nullable HeaderExpression whereCondition;
 
   /** The slot of the table's sequence column, or -1. */
@@ -102,6 +110,14 @@ final class ColumnMapping {
             ? findSlot(table.definition().getSequenceColumnId())
             : -1;
     addSequenceSource(sequenceSlot);
+    convertedMarkerIndex =
+        Iterables.indexOf(
+            RowConverter.getWrittenColumns(table.definition(), columns, mapping.partial()),
+            column ->
+                table.definition().hasDeleteMarkerColumnId()
+                    && column.getColumn().getColumnId()
+                        == table.definition().getDeleteMarkerColumnId());
+    findIgnoredMarkers();
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
     checkUnusedFields();
     checkOmittedColumns();
@@ -158,8 +174,14 @@ final class ColumnMapping {
    * Adds rows of input fields to {@code load}. Returns how many the header where removed.
    *
    * @param unsequencedRows the rows that lack a field for which {@link #isSequenceSource} holds
+   * @param unreadMarkersByRow the keys that mark rows as deleted and are no fields
    */
-  int appendRows(Batch fieldRows, BitSet unsequencedRows, RowSelection selection, Load load) {
+  int appendRows(
+      Batch fieldRows,
+      BitSet unsequencedRows,
+      Map<Integer, String> unreadMarkersByRow,
+      RowSelection selection,
+      Load load) {
     Vector[] values = new Vector[fieldRows.getColumnCount() + derivedFields.size()];
     Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), values.length, slot -> values[slot]);
     for (int slot = 0; slot < values.length; slot++) {
@@ -180,10 +202,18 @@ final class ColumnMapping {
         }
       }
     }
+    BiConsumer<Integer, String> requireDeletion =
+        (row, marker) -> {
+          if (convertedMarkerIndex < 0
+              || !converted.getColumn(convertedMarkerIndex).getBoolean(row)) {
+            selection.rejectRow(row, InputFields.describeIgnoredDeletion(marker));
+          }
+        };
+    unreadMarkersByRow.forEach(requireDeletion);
     for (int slot : ignoredMarkerSlots) {
       for (int row = 0; row < fieldRows.getRowCount(); row++) {
         if (InputFields.marksDeletion(Objects.toString(values[slot].getText(row), ""))) {
-          selection.rejectRow(row, InputFields.describeIgnoredDeletion(slots.get(slot).name()));
+          requireDeletion.accept(row, slots.get(slot).name());
         }
       }
     }
@@ -210,10 +240,24 @@ final class ColumnMapping {
         targets.add(Target.OTHER);
       }
     }
-    boolean ignoresDeleteMarker =
-        !table.definition().hasDeleteMarkerColumnId()
-            || findSlot(table.definition().getDeleteMarkerColumnId()) < 0;
-    return new InputFields(fieldNames.names(), fieldNames.explicit(), targets, ignoresDeleteMarker);
+    return new InputFields(fieldNames.names(), fieldNames.explicit(), targets);
+  }
+
+  /** Runs before the header where is bound, because a filter on a marker deletes no row. */
+  private void findIgnoredMarkers() {
+    for (int slot = 0; slot < fields.names().size(); slot++) {
+      // Without strict_mode, a marker that is no BOOLEAN becomes NULL.
+      if (InputFields.isDeleteMarker(fields.names().get(slot))
+          && (!usedSlots.get(slot) || (slot == findMarkerSlot() && !options.strict()))) {
+        ignoredMarkerSlots.add(slot);
+      }
+    }
+  }
+
+  private int findMarkerSlot() {
+    return table.definition().hasDeleteMarkerColumnId()
+        ? findSlot(table.definition().getDeleteMarkerColumnId())
+        : -1;
   }
 
   private void addSequenceSource(int slot) {
@@ -295,14 +339,12 @@ final class ColumnMapping {
           }
           if (slot < fieldCount
               && !usedSlots.get(slot)
-              && fields.ignoresDeleteMarker()
-              && InputFields.isDeleteMarker(name)) {
-            if (table.definition().hasDeleteMarkerColumnId()) {
-              throw createError(
-                  "The header columns lists %1$s, which deletes no row; add __DORIS_DELETE_SIGN__=%1$s"
-                      .formatted(name));
-            }
-            ignoredMarkerSlots.add(slot);
+              && InputFields.isDeleteMarker(name)
+              && table.definition().hasDeleteMarkerColumnId()
+              && findMarkerSlot() < 0) {
+            throw createError(
+                "The header columns lists %1$s, which deletes no row; add __DORIS_DELETE_SIGN__=%1$s"
+                    .formatted(name));
           }
         });
   }

@@ -42,6 +42,7 @@ final class RowBatcher implements RowConsumer {
   private final LongArrayList lineNumbers = new LongArrayList();
   private final BitSet unsequencedRows = new BitSet(0);
   private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
+  private final Map<Integer, String> unreadDeleteMarkersByRow = new HashMap<>();
   private ColumnMapping mapping;
   private List<DataType> fieldTypes;
   private BatchBuilder batch;
@@ -122,6 +123,10 @@ final class RowBatcher implements RowConsumer {
     if (row.getAbsorbedLineCount() > 0) {
       absorbedLineCountsByRow.put(batch.getRowCount(), row.getAbsorbedLineCount());
     }
+    String deleteMarker = row.getUnreadDeleteMarker();
+    if (deleteMarker != null) {
+      unreadDeleteMarkersByRow.put(batch.getRowCount(), deleteMarker);
+    }
     batch.finishRows(1);
     lineNumbers.add(lineNumber);
     report.countRow();
@@ -137,6 +142,7 @@ final class RowBatcher implements RowConsumer {
     batchBytes = 0;
     lineNumbers.clear();
     unsequencedRows.clear();
+    unreadDeleteMarkersByRow.clear();
     absorbedLineCountsByRow.clear();
   }
 
@@ -173,7 +179,8 @@ final class RowBatcher implements RowConsumer {
                   lineNumber, absorbedLineCountsByRow.get(row), reason);
               report.recordRejection(lineNumber, reason, () -> describeRow(rows, row));
             });
-    report.countUnselected(mapping.appendRows(rows, unsequencedRows, selection, load));
+    report.countUnselected(
+        mapping.appendRows(rows, unsequencedRows, unreadDeleteMarkersByRow, selection, load));
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);
     }

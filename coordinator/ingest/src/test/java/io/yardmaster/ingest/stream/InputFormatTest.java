@@ -130,8 +130,8 @@ class InputFormatTest {
   @Test
   void rejectsEmptyLineOnlyIfItCouldBeTheTextOfASingleField() throws IOException {
     byte[] body = "1\n\n2".getBytes(UTF_8);
-    InputFields text = new InputFields(List.of("note"), false, List.of(Target.TEXT_COLUMN), false);
-    InputFields number = new InputFields(List.of("id"), false, List.of(Target.OTHER), false);
+    InputFields text = new InputFields(List.of("note"), false, List.of(Target.TEXT_COLUMN));
+    InputFields number = new InputFields(List.of("id"), false, List.of(Target.OTHER));
 
     assertThatThrownBy(() -> readRows("", body, text))
         .hasMessageContaining("Line 2: the line is empty");
@@ -239,7 +239,7 @@ class InputFormatTest {
 
   private static InputFields createFields(boolean explicit) {
     return new InputFields(
-        List.of("id", "note"), explicit, List.of(Target.OTHER, Target.TEXT_COLUMN), false);
+        List.of("id", "note"), explicit, List.of(Target.OTHER, Target.TEXT_COLUMN));
   }
 
   /** Delivers the body three bytes at a time, so that delimiters and characters are split. */

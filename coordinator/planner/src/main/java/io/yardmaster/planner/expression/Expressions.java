@@ -30,6 +30,9 @@ public final class Expressions {
   /** The message of the evaluation error that a scalar subquery with several rows raises. */
   public static final String MULTIPLE_ROWS_MESSAGE = "Subquery returns more than 1 row";
 
+  /** Stripping zeros takes quadratic time. */
+  private static final int MAX_STRIPPED_PRECISION = 1_000;
+
   private Expressions() {}
 
   /** Returns {@code value} with the type that it has as a SQL literal. */
@@ -50,6 +53,13 @@ public final class Expressions {
   private static Constant createDecimalConstant(BigDecimal number) {
     int scale = Math.max(number.scale(), 0);
     long precision = Math.max((long) number.precision() - number.scale(), 0) + scale;
+    // A product of two decimals has the sum of their scales, often in trailing zeros.
+    if (precision > Types.MAX_DECIMAL_PRECISION && precision <= MAX_STRIPPED_PRECISION) {
+      BigDecimal stripped = number.stripTrailingZeros();
+      if (Math.max(stripped.scale(), 0) < scale) {
+        return createDecimalConstant(stripped.scale() < 0 ? stripped.setScale(0) : stripped);
+      }
+    }
     return precision > Types.MAX_DECIMAL_PRECISION
         ? new Constant(Types.DOUBLE, number.doubleValue())
         : new Constant(Types.createDecimal((int) precision, scale), number);

@@ -18,6 +18,7 @@ record Capabilities(int flags) {
   static final int PLUGIN_AUTH = 1 << 19;
   static final int CONNECT_ATTRS = 1 << 20;
   static final int PLUGIN_AUTH_LENENC_CLIENT_DATA = 1 << 21;
+  static final int SESSION_TRACK = 1 << 23;
   static final int DEPRECATE_EOF = 1 << 24;
 
   /** What the server offers without TLS. */
@@ -36,6 +37,7 @@ record Capabilities(int flags) {
               | PLUGIN_AUTH
               | CONNECT_ATTRS
               | PLUGIN_AUTH_LENENC_CLIENT_DATA
+              | SESSION_TRACK
               | DEPRECATE_EOF);
 
   boolean contains(int flag) {

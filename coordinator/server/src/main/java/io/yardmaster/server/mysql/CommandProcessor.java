@@ -246,7 +246,11 @@ final class CommandProcessor implements AutoCloseable {
   }
 
   private StatementResult runStatement(StatementRequest request, ResultSink sink) {
+    SessionTracker tracker = SessionTracker.captureState(session.getState());
     StatementResult result = session.executeStatement(request, sink);
+    if (!request.text().isQuery()) {
+      responses.setStateChanges(tracker.encodeChanges(session.getState()));
+    }
     responses.setCharacterSet(session.getState().getVariables().getResultCharacterSet());
     return result;
   }

@@ -31,6 +31,8 @@ final class ResponseWriter {
   static final int STATUS_LAST_ROW_SENT = 0x0080;
 
   private static final Logger logger = LoggerFactory.getLogger(ResponseWriter.class);
+  private static final int STATUS_SESSION_STATE_CHANGED = 0x4000;
+  private static final byte[] NO_STATE_CHANGES = {};
   private static final int OK_HEADER = 0x00;
   private static final int EOF_HEADER = 0xFE;
   private static final int ERROR_HEADER = 0xFF;
@@ -44,6 +46,7 @@ final class ResponseWriter {
   private final PacketChannel packets;
   private final Handshake handshake;
   private CharacterSet characterSet = CharacterSet.UTF8MB4;
+  private byte[] stateChanges = NO_STATE_CHANGES;
 
   ResponseWriter(PacketChannel packets, Handshake handshake) {
     this.packets = packets;
@@ -133,6 +136,13 @@ final class ResponseWriter {
     characterSet = resultCharacterSet;
   }
 
+  /** The next OK packet reports {@code changes}, if the client tracks the session's state. */
+  void setStateChanges(byte[] changes) {
+    if (handshake.getCapabilities().contains(Capabilities.SESSION_TRACK)) {
+      stateChanges = changes;
+    }
+  }
+
   StatementResponse beginResponse(RowFormat format, int status) {
     return new StatementResponse(format, status);
   }
@@ -203,9 +213,15 @@ final class ResponseWriter {
     ByteBuf output = packets.beginPacket().writeByte(header);
     WireFormat.writeLength(output, result.rowCount());
     WireFormat.writeLength(output, 0); // The last insert id.
-    output.writeShortLE(status).writeShortLE(0); // No warnings.
-    if (!result.info().isEmpty()) {
+    boolean hasStateChanges = stateChanges.length > 0;
+    output.writeShortLE(hasStateChanges ? status | STATUS_SESSION_STATE_CHANGED : status);
+    output.writeShortLE(0); // No warnings.
+    if (hasStateChanges || !result.info().isEmpty()) {
       WireFormat.writeLengthEncoded(output, characterSet.encodeMetadata(result.info()));
+    }
+    if (hasStateChanges) {
+      WireFormat.writeLengthEncoded(output, stateChanges);
+      stateChanges = NO_STATE_CHANGES;
     }
     packets.endPacket();
   }

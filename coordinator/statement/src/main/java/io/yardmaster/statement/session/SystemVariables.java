@@ -17,7 +17,9 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Every system variable. A value that would change results and is not implemented is refused. */
@@ -50,6 +52,15 @@ public final class SystemVariables {
       ofInteger("exec_mem_limit", 1L << 31, 0, Long.MAX_VALUE);
   public static final SystemVariable SQL_SELECT_LIMIT =
       ofInteger("sql_select_limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
+  public static final SystemVariable TRACKS_SCHEMA = ofFlag("session_track_schema", true);
+  static final SystemVariable TRACKED_VARIABLES =
+      new SystemVariable(
+          "session_track_system_variables",
+          "autocommit",
+          text -> {
+            checkArgument(text.length() <= 1_024, "expected at most 1024 characters");
+            return text;
+          });
   static final SystemVariable QUERY_TIMEOUT = ofInteger("query_timeout", 900, 1, MAX_SECONDS);
   static final SystemVariable MAX_EXECUTION_TIME =
       ofInteger("max_execution_time", 0, 0, Integer.MAX_VALUE);
@@ -106,6 +117,8 @@ public final class SystemVariables {
           NET_WRITE_TIMEOUT,
           WAIT_TIMEOUT,
           SQL_SELECT_LIMIT,
+          TRACKS_SCHEMA,
+          TRACKED_VARIABLES,
           QUERY_TIMEOUT,
           MAX_EXECUTION_TIME,
           TIME_ZONE,
@@ -181,6 +194,25 @@ public final class SystemVariables {
           .buildOrThrow();
 
   private SystemVariables() {}
+
+  /** Returns the text of each tracked variable whose value differs in {@code after}, by name. */
+  public static Map<String, String> listTrackedChanges(
+      SessionVariables before, SessionVariables after) {
+    Map<String, String> changes = new TreeMap<>();
+    String names = Ascii.toLowerCase(after.getValue(TRACKED_VARIABLES).toString());
+    for (String name :
+        names.equals("*") ? BY_NAME.keySet() : Splitter.on(',').trimResults().split(names)) {
+      SystemVariable variable = BY_NAME.get(name);
+      if (variable != null && !after.getValue(variable).equals(before.getValue(variable))) {
+        changes.put(
+            name,
+            variable.equals(AUTOCOMMIT)
+                ? (after.isEnabled(AUTOCOMMIT) ? "ON" : "OFF")
+                : after.getValue(variable).toString());
+      }
+    }
+    return changes;
+  }
 
   static SystemVariable getByName(String name) {
     SystemVariable variable = BY_NAME.get(Ascii.toLowerCase(name));

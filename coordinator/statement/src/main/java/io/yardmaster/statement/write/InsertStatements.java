@@ -267,7 +267,7 @@ public final class InsertStatements {
                 type,
                 RowConverter.getDefault(
                     column, context.getStartTime(), context.getVariables().getTimeZone()))
-            : queries.evaluateConstant(context, SqlLoads.adaptToColumn(value, column));
+            : queries.evaluateConstant(context, SqlLoads.adaptToColumn(value, column, context));
     Object computed = constant.value();
     if (computed == null || computed instanceof String) {
       return (String) computed;

@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,12 +34,32 @@ final class SqlLoads {
    * Turns a literal or parameter into text, which must fit {@code column} as a field of a file
    * must. A hexadecimal literal is a string or a number, depending on the column.
    */
-  static SqlExpression adaptToColumn(SqlExpression value, ColumnDefinition column) {
+  static SqlExpression adaptToColumn(
+      SqlExpression value, ColumnDefinition column, StatementContext context) {
+    // As an expression, it would be a DOUBLE.
+    if (findValue(value, context) instanceof BigDecimal number
+        && Math.max(number.precision(), number.scale()) > Types.MAX_DECIMAL_PRECISION) {
+      return new SqlExpression.Constant(number.toString());
+    }
     boolean isHexNumber =
         value instanceof SqlExpression.HexLiteral && !Types.isString(column.getColumn().getType());
     return isLiteral(value)
         ? new SqlExpression.Cast(value, isHexNumber ? "bigint" : "char", List.of())
         : StoredQuotients.roundForColumn(value, column.getColumn().getType());
+  }
+
+  /** Returns the value of a literal, a parameter or a negated decimal, and otherwise null. */
+  private static @Nullable Object findValue(SqlExpression value, StatementContext context) {
+    return switch (value) {
+      case SqlExpression.Constant constant -> constant.value();
+      case SqlExpression.Parameter parameter -> context.getParameters().get(parameter.index());
+      case SqlExpression.Call call
+          when call.name().equals("negative")
+              && call.arguments().size() == 1
+              && findValue(call.arguments().getFirst(), context) instanceof BigDecimal number ->
+          number.negate();
+      default -> null;
+    };
   }
 
   private static boolean isLiteral(SqlExpression value) {

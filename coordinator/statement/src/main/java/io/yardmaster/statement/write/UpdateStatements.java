@@ -287,7 +287,7 @@ public final class UpdateStatements {
             (name, value) -> {
               ColumnDefinition column = Tables.getColumn(definition, name);
               checkValid(
-                  values.put(column, SqlLoads.adaptToColumn(value, column)) == null,
+                  values.put(column, SqlLoads.adaptToColumn(value, column, context)) == null,
                   "Cannot update key column '%s'",
                   name);
             });

@@ -4,6 +4,9 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -14,34 +17,45 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-6: a decimal above 38 digits is stored with the precision of a DOUBLE",
+      value = "CLIENTS-6: in a SELECT list, a decimal of over 38 significant digits is a DOUBLE",
       withExceptions = KnownIssueError.class)
-  void storesLongDecimalExactly() {
+  void storesSelectedLongDecimalExactly() {
     String amount = "123456.123456789012345678";
     database.executeSql(
-        "CREATE TABLE charges (k INT, amount DECIMAL(38, 18)) UNIQUE KEY(k)" + ONE_BUCKET,
-        "INSERT INTO charges VALUES (1, 0)",
-        "UPDATE charges SET amount = %s%s WHERE k = 1".formatted(amount, "0".repeat(18)));
+        "CREATE TABLE charges (k INT, amount DECIMAL(38, 18))" + ONE_BUCKET,
+        "INSERT INTO charges SELECT 1, " + amount + "1".repeat(18));
 
-    assertCorrectBehavior(
-        () ->
-            assertThat(database.executeSql("SELECT amount FROM charges")).containsExactly(amount));
+    assertOnlyRows("SELECT amount FROM charges", amount);
   }
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-23: merge_type MERGE stores a row with the delete marker as an upsert",
+      value = "CLIENTS-23: a row whose delete marker is outside json_root is stored",
       withExceptions = KnownIssueError.class)
-  void appliesOrRejectsDeleteMarkerBesideDeleteCondition() {
+  void appliesOrRejectsDeleteMarkerOutsideJsonRoot() {
     database.loadRows("t", "1,booked");
     database.sendLoad(
         "t",
-        "{\"k\": 1, \"__DORIS_DELETE_SIGN__\": 1}",
+        "{\"data\": {\"k\": 1}, \"__DORIS_DELETE_SIGN__\": 1}",
         "format:json",
-        "merge_type:MERGE",
-        "delete:k=9");
+        "json_root:$.data");
 
     assertOnlyRows("SELECT * FROM t", "1|booked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RE8: LOCK TABLES ... READ LOCAL, which dumps send, stops no load",
+      withExceptions = KnownIssueError.class)
+  void keepsRowsOfLockedTable() throws SQLException {
+    database.loadRows("t", "1,a");
+    try (Connection connection = database.client().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("LOCK TABLES %s.t READ LOCAL".formatted(database.name()));
+      database.sendLoad("t", "1,b", "timeout:30");
+
+      assertOnlyRows("SELECT * FROM t", "1|a");
+    }
   }
 
   private void assertOnlyRows(String query, String... allowedRows) {

@@ -207,4 +207,39 @@ class JdbcDriverTest {
       assertThat(readRows(query.executeQuery())).isEmpty();
     }
   }
+
+  @Test
+  void storesDecimalOfMoreThan38DigitsExactly() throws SQLException {
+    String price = "-12345678901234567890.1234";
+    BigDecimal padded = new BigDecimal(price + "0".repeat(20));
+    BigDecimal longFraction = new BigDecimal(price + "1".repeat(20));
+    executeSql(connection, "INSERT INTO parcels (id) VALUES (1)");
+
+    executeWithDecimal("UPDATE parcels SET price = ? WHERE id = 1", longFraction);
+    executeWithDecimal("INSERT INTO parcels (id, price) VALUES (2, ?)", longFraction);
+    executeWithDecimal("INSERT INTO parcels (id, price) SELECT 3, ?", padded);
+
+    assertThat(executeSql(connection, "SELECT price FROM parcels"))
+        .containsExactly(price, price, price);
+  }
+
+  /** MariaDB's driver caches prepared statements by the database that the server has reported. */
+  @Test
+  void preparesStatementInTheDatabaseOfTheLastUse() throws SQLException {
+    for (String name : List.of(database.name(), TestDatabase.create().name())) {
+      executeSql(connection, "USE " + name);
+      try (PreparedStatement query = connection.prepareStatement("SELECT database() WHERE 1 = ?")) {
+        query.setInt(1, 1);
+
+        assertThat(readRows(query.executeQuery())).containsExactly(name);
+      }
+    }
+  }
+
+  private void executeWithDecimal(String sql, BigDecimal value) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setBigDecimal(1, value);
+      statement.executeUpdate();
+    }
+  }
 }
