@@ -180,7 +180,7 @@ final class CommandProcessor implements AutoCloseable {
   private void executePrepared(PreparedStatement statement, ByteBuf payload) {
     long length = (long) statement.getTextLength() + payload.readableBytes();
     statement.closeCursor();
-    boolean requestsCursor = (payload.readByte() & CURSOR_TYPE_READ_ONLY) != 0;
+    boolean requestsCursor = (payload.getByte(payload.readerIndex()) & CURSOR_TYPE_READ_ONLY) != 0;
     // First, because the client does not repeat the parameter types after a rejection.
     List<@Nullable Object> parameters = statement.readParameters(payload, getCharacterSet());
     TextMemory memory = packets.getCommandMemory();

@@ -78,7 +78,7 @@ final class PreparedStatement implements AutoCloseable {
   /** Reads the rest of a {@code COM_STMT_EXECUTE} packet, and consumes the long data. */
   List<@Nullable Object> readParameters(ByteBuf payload, CharacterSet characterSet) {
     try {
-      payload.skipBytes(Integer.BYTES); // The iteration count is always 1.
+      payload.skipBytes(Byte.BYTES + Integer.BYTES); // The flags and the iteration count.
       return parameterCount == 0 ? new ArrayList<>() : readValues(payload, characterSet);
     } finally {
       discardLongData();

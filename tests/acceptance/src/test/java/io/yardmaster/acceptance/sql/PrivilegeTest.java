@@ -108,6 +108,7 @@ class PrivilegeTest {
           "BEGIN",
           "COMMIT",
           "SYNC",
+          "UNLOCK TABLES",
           "SHOW STREAM LOAD",
           "SHOW DATABASES",
           "SHOW VARIABLES",
