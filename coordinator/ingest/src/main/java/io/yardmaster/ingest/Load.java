@@ -10,6 +10,7 @@ import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.DeletedKeys;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
+import io.yardmaster.ingest.lookup.RowSizeRule;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -193,6 +194,11 @@ public final class Load implements AutoCloseable {
         rule ->
             lookup.rejectNewKeys(
                 rule, request.partitionNames(), rows, selection, createDeadline()));
+    RowSizeRule.find(request.table(), converter.getSchema())
+        .ifPresent(
+            rule ->
+                lookup.rejectOversizedRows(
+                    rule, request.partitionNames(), rows, selection, createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
     removedRowCount += selection.getRemovedCount();
     deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));

@@ -196,6 +196,7 @@ public final class LoadService {
         .setAttemptId(random.nextLong())
         .setDatabaseName(database == null ? "" : database.name())
         .setTableName(request.table().name())
+        .setTableReplaceIndex(request.table().events().getReplaceIndex())
         .build();
   }
 }

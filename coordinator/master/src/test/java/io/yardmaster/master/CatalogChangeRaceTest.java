@@ -102,6 +102,21 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     assertThat(commitPrecommitted(txnId).getAbortReason()).contains("FORCE");
   }
 
+  @Test
+  void swapUnderNewNameConflictsWithEarlierLoads() {
+    raiseFeatureLevel(3);
+    Commit.Builder openLoad = createCommit();
+    long txnId = executeCommit(createPrecommit()).getTxnId();
+    executeCommand(createRename(liveId, "events"));
+
+    assertThat(executeCommand(createSwap()).getErrorMessage()).contains("is pre-committed");
+    assertThat(executeCommand(createRename(liveId, "old")).getErrorMessage())
+        .contains("is pre-committed");
+    commitPrecommitted(txnId);
+    assertThat(executeCommand(createSwap()).getErrorCode()).isEmpty();
+    assertThat(executeCommit(openLoad).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
   private Command.Builder createSwap() {
     return Command.newBuilder()
         .setSwapTables(

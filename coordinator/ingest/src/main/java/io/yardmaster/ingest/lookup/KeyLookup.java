@@ -28,6 +28,7 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PartitionVersion;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +84,41 @@ public record KeyLookup(
     if (reason.isEmpty()) {
       return;
     }
+    try (StoredRows stored = new StoredRows(rule.table(), memory)) {
+      readUnroutedRows(
+          stored, rule, partitionNames, rows.retainRows(selection::isSelected), deadlineNanos);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        if (selection.isSelected(row) && rule.createsKey(rows, row, stored)) {
+          selection.rejectRow(row, reason.get());
+        }
+      }
+    }
+  }
+
+  /** Rejects each selected row that would make its stored row too large to read. */
+  public void rejectOversizedRows(
+      RowSizeRule rule,
+      List<String> partitionNames,
+      Batch rows,
+      RowSelection selection,
+      long deadlineNanos) {
+    BitSet largeRows = rule.findLargeRows(rows, selection);
+    if (largeRows.isEmpty() || rule.getReadColumns().isEmpty()) {
+      return;
+    }
+    try (StoredRows stored = new StoredRows(rule.table(), memory)) {
+      readUnroutedRows(
+          stored, rule, partitionNames, rows.retainRows(largeRows::get), deadlineNanos);
+      rule.rejectRows(rows, largeRows, stored, selection);
+    }
+  }
+
+  private void readUnroutedRows(
+      StoredRows stored,
+      LookupRule rule,
+      List<String> partitionNames,
+      Batch rows,
+      long deadlineNanos) {
     MetadataImage current = Futures.await(context.cluster().metadata().awaitReadBarrier());
     // Another load may have created an automatic partition. Names keep their original partitions.
     Table table =
@@ -90,17 +126,9 @@ public record KeyLookup(
             ? current.catalog().findTable(rule.table().id()).orElse(rule.table())
             : rule.table();
     Map<Long, Batch> batches =
-        PartitionRouter.groupByExistingPartition(
-            rule.table(), table, partitionNames, rows.retainRows(selection::isSelected));
+        PartitionRouter.groupByExistingPartition(rule.table(), table, partitionNames, rows);
     MetadataImage image = awaitCommittedVersions(batches.keySet(), current, deadlineNanos);
-    try (StoredRows stored = new StoredRows(rule.table(), memory)) {
-      readRows(stored, rule, batches, image, deadlineNanos);
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        if (selection.isSelected(row) && rule.createsKey(rows, row, stored)) {
-          selection.rejectRow(row, reason.get());
-        }
-      }
-    }
+    readRows(stored, rule, batches, image, deadlineNanos);
   }
 
   /** Merges {@code loads}, whose rows together are {@code allRows}, in order. */
@@ -184,7 +212,7 @@ public record KeyLookup(
   /** Adds the keys of {@code batchesByPartitionId} and their rows to {@code stored}. */
   void readRows(
       StoredRows stored,
-      MergeRule rule,
+      LookupRule rule,
       Map<Long, Batch> batchesByPartitionId,
       MetadataImage image,
       long deadlineNanos) {
@@ -206,7 +234,7 @@ public record KeyLookup(
 
   private void readRows(
       StoredRows stored,
-      MergeRule rule,
+      LookupRule rule,
       List<String> partitionNames,
       Collection<Batch> batches,
       MetadataImage image,
@@ -221,7 +249,7 @@ public record KeyLookup(
           new TableScanner.Scan(rule.table().id(), partitionNames, columns, predicate),
           image,
           context.getRemainingTime(deadlineNanos),
-          stored::addScannedRows);
+          scanned -> stored.addScannedRows(rule.reduceRows(scanned)));
     }
   }
 

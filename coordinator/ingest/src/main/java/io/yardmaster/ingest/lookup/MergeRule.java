@@ -2,18 +2,9 @@ package io.yardmaster.ingest.lookup;
 
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Table;
-import io.yardmaster.protocol.Column;
-import java.util.List;
 
 /** Predicts what nodes will make of written rows and the stored ones (R4), and corrects it. */
-sealed interface MergeRule permits NewKeyRule, SumRangeRule {
-
-  Table table();
-
-  /** Returns the value columns whose stored values the rule needs. */
-  List<Column> getReadColumns();
-
+sealed interface MergeRule extends LookupRule permits NewKeyRule, SumRangeRule {
   /** Returns the schema of the rows that {@link #mergeRows} returns. */
   WriteSchema getOutputSchema();
 

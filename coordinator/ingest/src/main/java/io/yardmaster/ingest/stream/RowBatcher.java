@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +154,7 @@ final class RowBatcher implements RowConsumer {
       flushRows(); // An earlier row may have the first error.
     }
     report.countRow();
-    report.recordRejection(lineNumber, reason, () -> rowText);
+    recordRejection(lineNumber, reason, () -> rowText);
     if (endsLoad) {
       report.checkFilterRatio(0);
     }
@@ -164,6 +165,7 @@ final class RowBatcher implements RowConsumer {
     if (columnChanges != null) {
       columnChanges.checkMappedNames(mapping.getTable());
       columnChanges.checkIgnoredKeys(mapping.getTable());
+      columnChanges.checkPrecisions(mapping.getTable());
     }
     flushRows();
     report.checkFilterRatio(options.maxFilterRatio());
@@ -177,13 +179,20 @@ final class RowBatcher implements RowConsumer {
               long lineNumber = lineNumbers.getLong(row);
               MultilineRecords.requireSingleRow(
                   lineNumber, absorbedLineCountsByRow.get(row), reason);
-              report.recordRejection(lineNumber, reason, () -> describeRow(rows, row));
+              recordRejection(lineNumber, reason, () -> describeRow(rows, row));
             });
     report.countUnselected(
         mapping.appendRows(rows, unsequencedRows, unreadDeleteMarkersByRow, selection, load));
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);
     }
+  }
+
+  private void recordRejection(long lineNumber, String reason, Supplier<String> rowText) {
+    if (columnChanges != null) {
+      columnChanges.checkRejection(mapping.getTable());
+    }
+    report.recordRejection(lineNumber, reason, rowText);
   }
 
   private Optional<Text> findDefault(int field) {

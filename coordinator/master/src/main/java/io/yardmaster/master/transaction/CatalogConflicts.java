@@ -45,14 +45,16 @@ public final class CatalogConflicts {
   }
 
   /**
-   * Returns a reason if a name that {@code commit} resolved now refers to another table. A
-   * pre-commit also fails if the name is free, since a CREATE TABLE may be in flight.
+   * Returns a reason if a name that {@code commit} resolved now refers to another table. If the
+   * name is free, it fails if the table was swapped under its new name. A pre-commit then fails in
+   * any case, since a CREATE TABLE may be in flight.
    */
   static Optional<String> findRejectionReason(Commit commit, MetadataImage image) {
     Catalog catalog = image.catalog();
     if (catalog.findTable(commit.getTableId()).isEmpty()) {
       return Optional.empty(); // Replay reports the drop.
     }
+    long replaceIndex = catalog.getTable(commit.getTableId()).events().getReplaceIndex();
     return commit.getLabelsList().stream()
         .filter(label -> !label.getTableName().isEmpty())
         .filter(
@@ -60,7 +62,9 @@ public final class CatalogConflicts {
                 catalog
                     .findTable(label.getDatabaseName(), label.getTableName())
                     .map(table -> table.id() != commit.getTableId())
-                    .orElse(commit.getPrecommitTimeoutMillis() > 0))
+                    .orElse(
+                        commit.getPrecommitTimeoutMillis() > 0
+                            || label.getTableReplaceIndex() != replaceIndex))
         .findFirst()
         .map(
             label ->
@@ -93,7 +97,8 @@ public final class CatalogConflicts {
     }
     Commit.Builder result = commit.toBuilder().clearLabels();
     for (LoadLabel label : commit.getLabelsList()) {
-      result.addLabels(label.toBuilder().clearDatabaseName().clearTableName());
+      result.addLabels(
+          label.toBuilder().clearDatabaseName().clearTableName().clearTableReplaceIndex());
     }
     return result.build();
   }
@@ -167,14 +172,17 @@ public final class CatalogConflicts {
 
   private static boolean losesName(
       UnfinishedTransaction precommit, Table table, Catalog before, Catalog after) {
-    if (precommit.getTableName().isEmpty()) {
-      // Without the stored name, a later command that takes it could not be refused.
-      return after.findTable(table.id()).isPresent()
-          && !findTableId(after, before.getDatabaseOf(table).name(), table.name())
-              .equals(Optional.of(table.id()));
-    }
+    Optional<Long> ownId = Optional.of(table.id());
     Optional<Long> namedId =
         findTableId(after, precommit.getDatabaseName(), precommit.getTableName());
+    // Only the stored name is reserved, so the table must keep any other name, or return to that
+    // one.
+    if (!findTableId(before, precommit.getDatabaseName(), precommit.getTableName()).equals(ownId)
+        && !namedId.equals(ownId)
+        && after.findTable(table.id()).isPresent()
+        && !findTableId(after, before.getDatabaseOf(table).name(), table.name()).equals(ownId)) {
+      return true;
+    }
     return namedId.filter(id -> id != table.id()).isPresent()
         && !namedId.equals(
             findTableId(before, precommit.getDatabaseName(), precommit.getTableName()));

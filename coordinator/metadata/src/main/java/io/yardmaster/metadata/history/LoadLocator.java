@@ -126,7 +126,7 @@ public final class LoadLocator {
               ? LoadPresence.PRESENT
               : history
                   .findOverwriteIndex(partitionId)
-                  .map(index -> getPresenceSince(index, load, table))
+                  .map(index -> getPresenceSince(Math.max(index, journalIndex), load, table))
                   .orElse(LoadPresence.REMOVED));
     }
     if (presences.contains(LoadPresence.REMOVED)) {

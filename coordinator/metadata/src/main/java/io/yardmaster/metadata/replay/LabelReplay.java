@@ -74,6 +74,22 @@ record LabelReplay(MetadataDelta delta) {
     }
   }
 
+  /** A recovered partition may hold rows from before the table's last truncation. */
+  void recordRecovery(long tableId, long dropIndex) {
+    Table table = delta.catalog.getTable(tableId);
+    TableEvents events = table.events();
+    if (dropIndex <= events.getTruncateIndex()
+        && delta.toImage().supports(Feature.LABEL_LINEAGES)) {
+      putEvents(
+          table,
+          events.toBuilder()
+              .clearTruncateIndex()
+              .setPartitionRemovalIndex(
+                  Math.max(events.getPartitionRemovalIndex(), events.getTruncateIndex()))
+              .build());
+    }
+  }
+
   void recordOverwrite(Command.ReplacePartitions command) {
     if (delta.toImage().supports(Feature.LABEL_LINEAGES)) {
       for (Command.ReplacePartitions.Removal removal : command.getRemovalsList()) {

@@ -119,7 +119,12 @@ record RecycleReplay(MetadataDelta delta) {
     switch (command.getKind()) {
       case DATABASE -> delta.catalog = delta.catalog.linkDatabase(getDatabase(id).withName(name));
       case TABLE -> delta.catalog = delta.catalog.linkTable(getTable(id).withName(name));
-      case PARTITION, UNRECOGNIZED -> recoverPartition(delta.getPartition(id), name);
+      case PARTITION, UNRECOGNIZED -> {
+        recoverPartition(delta.getPartition(id), name);
+        new LabelReplay(delta)
+            .recordRecovery(
+                command.getParentId(), requireNonNull(catalog.recycleBin().get(id)).getDropIndex());
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TransactionStatus;
@@ -116,20 +117,8 @@ class LabelInheritanceTest extends ReplayTestBase {
   void overwrittenPartitionKeepsItsLabelsUntilTruncation() {
     raiseFeatureLevel(3);
     TransactionStatus load = loadTable("events");
-    Command.Builder addition = Command.newBuilder();
-    addition
-        .getAddPartitionsBuilder()
-        .setTableId(tableId)
-        .addPartitions(defineLessThan(10).setName("copy").setStaging(Staging.getDefaultInstance()));
-    Command.ReplacePartitions.Builder replacement =
-        Command.ReplacePartitions.newBuilder().setTableId(tableId);
-    replacement.addRemovalsBuilder().setPartitionId(getPartition("p10").id());
-    replacement
-        .addAdditionsBuilder()
-        .setPartitionId(execute(addition, 1).getPartitionIds(0))
-        .setNewName("p10");
-    assertThat(execute(Command.newBuilder().setReplacePartitions(replacement)).getErrorCode())
-        .isEmpty();
+    overwritePartition("events");
+
     assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
 
     truncateTable("events");
@@ -156,6 +145,53 @@ class LabelInheritanceTest extends ReplayTestBase {
     assertThat(getHistory(image).streamLabels(databaseId, ""))
         .map(label -> getPresence(LoadLocator.restrictToLabel(transaction, label), "events"))
         .containsExactly("PRESENT", "REMOVED", "PARTLY_REMOVED");
+  }
+
+  @Test
+  void recoveryEndsTheCertaintyOfTruncation() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    truncateTable("events");
+    execute(
+        Command.newBuilder()
+            .setRecover(
+                Command.Recover.newBuilder()
+                    .setKind(RecycledObject.Kind.PARTITION)
+                    .setParentId(tableId)
+                    .setName("p10")));
+    rebuildTable("staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @Test
+  void truncationOfReplacedTableKeepsOverwrittenLoadOfStagingTable() {
+    raiseFeatureLevel(3);
+    createTable("staging");
+    TransactionStatus load = loadTable("staging");
+    overwritePartition("staging");
+    truncateTable("events");
+    swapTables("events", "staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+  }
+
+  private void overwritePartition(String tableName) {
+    Table table = getTable(tableName);
+    Command.Builder addition = Command.newBuilder();
+    addition
+        .getAddPartitionsBuilder()
+        .setTableId(table.id())
+        .addPartitions(defineLessThan(10).setName("copy").setStaging(Staging.getDefaultInstance()));
+    Command.ReplacePartitions.Builder replacement =
+        Command.ReplacePartitions.newBuilder().setTableId(table.id());
+    replacement.addRemovalsBuilder().setPartitionId(table.getPartition("p10").id());
+    replacement
+        .addAdditionsBuilder()
+        .setPartitionId(execute(addition, 1).getPartitionIds(0))
+        .setNewName("p10");
+    assertThat(execute(Command.newBuilder().setReplacePartitions(replacement)).getErrorCode())
+        .isEmpty();
   }
 
   private TransactionStatus loadTable(String name) {

@@ -1,7 +1,6 @@
 package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
-import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,27 +22,6 @@ class WriteKnownIssuesTest {
           + ONE_BUCKET;
   private static final String CREATE_ORDERS =
       "CREATE TABLE orders (k INT, customer INT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET;
-
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-12: partial updates grow a row until SELECT * fails",
-      withExceptions = KnownIssueError.class)
-  void keepsUpdatedRowReadable() {
-    int columnCount = 18;
-    IssueDatabase database =
-        IssueDatabase.create(
-            "CREATE TABLE files (k INT, %s) UNIQUE KEY(k)"
-                    .formatted(joinRange(columnCount, ",", "c%d STRING"::formatted))
-                + ONE_BUCKET);
-    for (int index = 0; index < columnCount; index++) {
-      database.sendLoad(
-          "files", "1," + "x".repeat(1_000_000), "partial_columns:true", "columns:k,c" + index);
-    }
-    List<String> rows = database.trySql("SELECT * FROM files");
-    database.executeSql("DROP TABLE files FORCE");
-
-    assertCorrectBehavior(() -> assertThat(rows.getFirst()).startsWith("1|x"));
-  }
 
   @Test
   @ExpectedToFail(

@@ -4,7 +4,11 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.testing.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A write that is confirmed has its effect, and one that is refused says what remains. */
 class WriteOutcomeTest {
@@ -43,6 +47,47 @@ class WriteOutcomeTest {
             database.executeSql(
                 "UPDATE orders SET version = version + 1, status = 2", "SELECT * FROM orders"))
         .containsExactly("1|1700000000000000101|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', UNIQUE, true", "REPLACE_IF_NOT_NULL, AGGREGATE, false"})
+  void keepsRowReadableThatSeveralWritesFill(
+      String aggregation, String keyModel, boolean isPartial) {
+    int columnCount = 18;
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE TABLE files (k INT, %s) %s KEY(k)"
+                    .formatted(
+                        IssueDatabase.joinRange(
+                            columnCount,
+                            ",",
+                            index -> "c%d STRING %s".formatted(index, aggregation)),
+                        keyModel)
+                + ONE_BUCKET);
+    List<String> statuses = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      statuses.add(
+          database
+              .sendLoad(
+                  "files",
+                  "1," + "x".repeat(1_000_000),
+                  "partial_columns:" + isPartial,
+                  "columns:k,c" + index)
+              .path("Status")
+              .asText());
+    }
+    for (int index = statuses.indexOf("Fail"); index >= 0 && index < columnCount; index++) {
+      database.loadRows(
+          "files",
+          "1," + "x".repeat(170_000),
+          "partial_columns:" + isPartial,
+          "columns:k,c" + index);
+    }
+    String row = database.trySql("SELECT * FROM files").getFirst();
+    database.executeSql("DROP TABLE files FORCE");
+
+    assertThat(row.substring(0, 3)).isEqualTo("1|x");
+    assertThat(statuses.indexOf("Fail")).isEqualTo(12);
   }
 
   @Test

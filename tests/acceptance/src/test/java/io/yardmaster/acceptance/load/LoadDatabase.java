@@ -61,6 +61,15 @@ final class LoadDatabase {
   JsonNode sendLoadInTwoParts(
       String table, String head, List<String> statements, String tail, String... headers)
       throws IOException {
+    return sendLoadInParts(table, List.of(head, tail), List.of(statements), headers);
+  }
+
+  /**
+   * Runs each list of {@code statements} after the coordinator has parsed the part at its index.
+   */
+  JsonNode sendLoadInParts(
+      String table, List<String> bodyParts, List<List<String>> statements, String... headers)
+      throws IOException {
     URI uri =
         URI.create(
             "http://%s/api/%s/%s/_stream_load".formatted(loadClient.httpAddress(), name, table));
@@ -74,9 +83,11 @@ final class LoadDatabase {
       connection.setRequestProperty(parts[0], parts[1]);
     }
     try (OutputStream body = connection.getOutputStream()) {
-      body.write(addPadding(head).getBytes(UTF_8));
-      statements.forEach(this::executeSql);
-      body.write(tail.getBytes(UTF_8));
+      for (int index = 0; index < statements.size(); index++) {
+        body.write(addPadding(bodyParts.get(index)).getBytes(UTF_8));
+        statements.get(index).forEach(this::executeSql);
+      }
+      body.write(bodyParts.getLast().getBytes(UTF_8));
     }
     return new ObjectMapper().readTree(connection.getInputStream());
   }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Column DDL between two rows of one JSON load, as Flink's CDC sink runs it. */
@@ -73,6 +75,39 @@ class OpenLoadSchemaChangeTest {
     database.executeSql("ALTER TABLE $db.t ADD COLUMN v INT");
     database.executeSql("ALTER TABLE $db.t DROP COLUMN v");
     assertRows(database.sendLoad("t", OLD_ROW, "format:json"), "[1, NULL]", "[2, 2]", "[3, 3]");
+  }
+
+  @Test
+  void failsRetryablyIfAnotherColumnTakesResolvedKey() throws IOException {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    List<String> changes =
+        List.of(
+            "ALTER TABLE $db.t RENAME COLUMN weight pounds",
+            "ALTER TABLE $db.t ADD COLUMN weight INT");
+
+    assertRetryable(
+        database.sendLoadInParts(
+            "t",
+            List.of(OLD_ROW, NEW_ROW, NEW_ROW),
+            List.of(List.of("ALTER TABLE $db.t RENAME COLUMN v weight"), changes),
+            "format:json"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATETIME, DATETIME(3)", "VARCHAR(20), VARCHAR(30)"})
+  void failsRetryablyIfColumnIsWidened(String type, String widerType) throws IOException {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, v %s) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1"
+            .formatted(type));
+
+    assertRetryable(
+        database.sendLoadInTwoParts(
+            "t",
+            "{\"k\":1}",
+            List.of("ALTER TABLE $db.t MODIFY COLUMN v " + widerType),
+            "{\"k\":2,\"v\":\"2027-01-01 10:00:00.100\"}",
+            "format:json"));
   }
 
   private JsonNode sendLoad(String head, String tail, String... changes) throws IOException {

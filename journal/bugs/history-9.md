@@ -1,0 +1,16 @@
+# HISTORY-9: labels counted as removed after RECOVER had undone a TRUNCATE
+
+Found by an independent tester (a model) of recorded histories. After a swap or an overwrite, a retry was advised to load stored
+rows again.
+
+**Cause.** RECOVER left the table's truncation index.
+
+**Fix.** From level 3 it turns the truncation into a removal of some partitions. The label is listed again, and the reply gives no
+such advice.
+
+**Cost.** None.
+
+**Test.** `LabelInheritanceTest.recoveryEndsTheCertaintyOfTruncation`.
+
+**What remains.** The reply still says that a TRUNCATE may have removed the rows, since the table does not record whether every
+partition came back.
