@@ -5,8 +5,11 @@ fitted.
 
 **Cause.** It compared only column ids.
 
-**Fix.** It fails with the retryable `CONFLICT` if a precision has changed, or if it rejects a row after a length has changed.
+**Fix.** It fails with the retryable `CONFLICT` if a precision has changed, a `JSON` column has become text, or a column has gained
+`DEFAULT CURRENT_TIMESTAMP`. It also does if it rejects a row after a length has changed or a column was dropped.
 
 **Cost.** Such a load is repeated.
 
-**Test.** `OpenLoadSchemaChangeTest.failsRetryablyIfColumnIsWidened`.
+**Test.** `OpenLoadSchemaChangeTest.failsRetryablyIfValueWasConvertedForOutdatedColumn`.
+
+**Unchanged.** Loads with a fixed list of fields, such as CSV, keep the types that they started with, as the manual says.

@@ -5,17 +5,18 @@ import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Follows column DDL during a load that matches JSON keys with the table's columns. A sender may
@@ -28,9 +29,11 @@ final class ColumnChanges {
   private final MetadataView metadata;
   private final LongSupplier readByteCount;
   private final Set<String> ignoredKeys = new HashSet<>();
+
+  /** The results of {@link #resolveKey}, which the parser caches, by lower-case key. */
+  private final Map<String, Integer> columnIdsByResolvedKey = new HashMap<>();
+
   private long ignoredKeyCharacters;
-  private final Map<String, Integer> columnIdsByResolvedKey =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private Table currentTable;
 
   /** The definition at the last {@link #checkRejection}. */
@@ -51,43 +54,41 @@ final class ColumnChanges {
    * the key stays ignored.
    */
   Optional<ColumnDefinition> resolveKey(String key) {
-    if (ignoredKeys.contains(key.toLowerCase(Locale.ROOT))) {
+    String lowerCaseKey = key.toLowerCase(Locale.ROOT);
+    if (ignoredKeys.contains(lowerCaseKey)) {
       return Optional.empty();
     }
+    Optional<ColumnDefinition> column = Optional.empty();
     if (!hasUntrackedKeys()) {
-      Optional<ColumnDefinition> column =
-          refreshTable().findColumn(key).filter(found -> !found.getHidden());
-      if (column.isPresent()) {
-        columnIdsByResolvedKey.put(key, column.get().getColumn().getColumnId());
-        return column;
-      }
-      ignoredKeys.add(key.toLowerCase(Locale.ROOT));
+      column = refreshTable().findColumn(key).filter(found -> !found.getHidden());
+    }
+    column = column.or(() -> currentTable.findRenamedColumn(key));
+    if (column.isPresent()) {
+      columnIdsByResolvedKey.put(lowerCaseKey, getId(column.get()));
+    } else if (!hasUntrackedKeys()) {
+      ignoredKeys.add(lowerCaseKey);
       ignoredKeyCharacters += key.length();
     }
-    return currentTable.findRenamedColumn(key);
+    return column;
   }
 
-  /**
-   * Throws {@code CONFLICT} if a name in {@code mappedTable}, or a resolved key, has passed to
-   * another column.
-   */
+  /** Throws {@code CONFLICT} if a resolved key or a mapped name has passed to another column. */
   void checkMappedNames(Table mappedTable) {
     for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
-      int columnId = column.getColumn().getColumnId();
-      int mappedId =
-          mappedTable
-              .findColumn(column.getName())
-              .map(mapped -> mapped.getColumn().getColumnId())
-              .orElse(columnIdsByResolvedKey.getOrDefault(column.getName(), columnId));
-      if (mappedId != columnId) {
+      int id = getId(column);
+      if (streamNames(column)
+          .anyMatch(
+              name ->
+                  columnIdsByResolvedKey.getOrDefault(name, id) != id
+                      || getId(mappedTable.findColumn(name).orElse(column)) != id)) {
         throw createConflict(column);
       }
     }
   }
 
-  /** Throws {@code CONFLICT} if the load rounds a column to fewer digits than it now has. */
+  /** Throws {@code CONFLICT} if the load stores values in an outdated form, such as rounded. */
   void checkPrecisions(Table mappedTable) {
-    checkWidths(mappedTable, ColumnDefinition::getDatetimePrecision);
+    checkTypes(mappedTable, /* rejectsRow= */ false);
   }
 
   /** Throws {@code CONFLICT} if DDL may be why a row is rejected, so that a retry could load it. */
@@ -95,34 +96,57 @@ final class ColumnChanges {
     TableDefinition definition = refreshTable().definition();
     if (!definition.equals(checkedDefinition)) {
       checkMappedNames(mappedTable);
-      checkWidths(mappedTable, ColumnDefinition::getMaxLength);
+      checkIgnoredKeys(mappedTable);
+      checkTypes(mappedTable, /* rejectsRow= */ true);
       checkedDefinition = definition;
-    }
-  }
-
-  private void checkWidths(Table mappedTable, ToIntFunction<ColumnDefinition> getWidth) {
-    Map<Integer, ColumnDefinition> mappedById =
-        Maps.uniqueIndex(
-            mappedTable.definition().getColumnsList(), column -> column.getColumn().getColumnId());
-    for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
-      ColumnDefinition mapped = mappedById.get(column.getColumn().getColumnId());
-      if (mapped != null && getWidth.applyAsInt(mapped) != getWidth.applyAsInt(column)) {
-        throw new YardmasterException(
-            ErrorCode.CONFLICT,
-            "Column %s was widened during the load. Retry the load".formatted(column.getName()));
-      }
     }
   }
 
   /** Throws {@code CONFLICT} if a key whose values were ignored has become a column. */
   void checkIgnoredKeys(Table mappedTable) {
     for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
-      if (mappedTable.findColumn(column.getName()).isEmpty()
-          && (hasUntrackedKeys()
-              || ignoredKeys.contains(column.getName().toLowerCase(Locale.ROOT)))) {
+      boolean isUnmapped = mappedTable.findColumn(column.getName()).isEmpty();
+      if ((hasUntrackedKeys() && isUnmapped)
+          || streamNames(column)
+              .anyMatch(
+                  name -> ignoredKeys.contains(name) && mappedTable.findColumn(name).isEmpty())) {
         throw createConflict(column);
       }
     }
+  }
+
+  /** A longer string limit or a dropped column affects only the rows that are rejected. */
+  private void checkTypes(Table mappedTable, boolean rejectsRow) {
+    Map<Integer, ColumnDefinition> columnsById =
+        Maps.uniqueIndex(refreshTable().definition().getColumnsList(), ColumnChanges::getId);
+    for (ColumnDefinition mapped : mappedTable.definition().getColumnsList()) {
+      ColumnDefinition current = columnsById.get(getId(mapped));
+      boolean acceptsMoreValues =
+          current == null || current.getMaxLength() != mapped.getMaxLength();
+      if ((acceptsMoreValues && rejectsRow)
+          || (current != null && !storesSameValues(mapped, current))) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "Column %s was modified or dropped while the load read it as %s. Retry the load"
+                .formatted(mapped.getName(), mapped.getDeclaredType()));
+      }
+    }
+  }
+
+  private static boolean storesSameValues(ColumnDefinition mapped, ColumnDefinition current) {
+    return mapped.getDatetimePrecision() == current.getDatetimePrecision()
+        && mapped.getDefaultCurrentTimestamp() == current.getDefaultCurrentTimestamp()
+        && ColumnValues.holdsJson(mapped) == ColumnValues.holdsJson(current);
+  }
+
+  /** Returns the current and former names of {@code column} in lower case. */
+  private static Stream<String> streamNames(ColumnDefinition column) {
+    return Stream.concat(Stream.of(column.getName()), column.getFormerNamesList().stream())
+        .map(name -> name.toLowerCase(Locale.ROOT));
+  }
+
+  private static int getId(ColumnDefinition column) {
+    return column.getColumn().getColumnId();
   }
 
   private boolean hasUntrackedKeys() {

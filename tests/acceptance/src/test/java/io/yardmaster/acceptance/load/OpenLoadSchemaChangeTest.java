@@ -62,10 +62,77 @@ class OpenLoadSchemaChangeTest {
     assertRetryable(sendLoad(OLD_ROW, OLD_ROW, "RENAME COLUMN v weight", "ADD COLUMN v INT"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP COLUMN weight", "RENAME COLUMN weight pounds"})
+  void failsRetryablyIfAnotherColumnTakesNameLearnedFromRename(String change) throws IOException {
+    createTable("v INT");
+    assertRetryable(
+        database.sendLoadInParts(
+            "t",
+            List.of(OLD_ROW, NEW_ROW, NEW_ROW),
+            List.of(
+                toStatements("RENAME COLUMN v weight"),
+                toStatements(change, "ADD COLUMN weight INT")),
+            "format:json"));
+  }
+
+  @Test
+  void failsRetryablyIfRowHasRenamedColumnAndItsReusedName() throws IOException {
+    createTable("v INT");
+    assertRetryable(
+        database.sendLoadInParts(
+            "t",
+            List.of(OLD_ROW, NEW_ROW, "{\"k\":3,\"weight\":3,\"v\":4}"),
+            List.of(toStatements("RENAME COLUMN v weight"), toStatements("ADD COLUMN v INT")),
+            "format:json"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v", "extra"})
+  void failsRetryablyIfKeyNamedAnotherColumnTemporarily(String key) throws IOException {
+    createTable("v INT");
+    String row = "{\"k\":1,\"%s\":1}\n".formatted(key);
+    assertRetryable(
+        database.sendLoadInParts(
+            "t",
+            List.of(row, row, ""),
+            List.of(
+                toStatements("RENAME COLUMN v weight", "ADD COLUMN %s INT".formatted(key)),
+                toStatements("RENAME COLUMN %s other".formatted(key))),
+            "format:json"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "v DATETIME, MODIFY COLUMN v DATETIME(3), 2026-01-01 10:00:00.100, 0",
+    "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 0",
+    "v VARCHAR(4), MODIFY COLUMN v VARCHAR(20), Limerick, 1",
+    "v JSON, MODIFY COLUMN v STRING, Limerick, 0",
+    "v INT, DROP COLUMN v, Limerick, 1"
+  })
+  void failsRetryablyIfValueWasConvertedForOutdatedColumn(
+      String column, String change, String value, int maxFilterRatio) throws IOException {
+    assertRetryable(sendValueAfterChange(column, change, value, maxFilterRatio));
+  }
+
+  @Test
+  void widenedStringDoesNotFailLoadWithoutRejectedRows() throws IOException {
+    assertRows(
+        sendValueAfterChange("v VARCHAR(4)", "MODIFY COLUMN v VARCHAR(20)", "Cork", 0),
+        "[1, NULL, NULL]",
+        "[2, NULL, Cork]");
+  }
+
+  @Test
+  void invalidRowIsNotRetryableAfterUnrelatedChange() throws IOException {
+    JsonNode reply = sendValueAfterChange("v INT", "RENAME COLUMN v weight", "Cork", 0);
+
+    assertThat(reply.path("ErrorCode").asText()).as("%s", reply).isEqualTo("INVALID_DATA");
+  }
+
   @Test
   void laterLoadReadsFormerNameUnlessRowHasCurrentOne() {
-    database.executeSql(
-        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    createTable("v INT");
     database.executeSql("ALTER TABLE $db.t RENAME COLUMN v mass");
     database.executeSql("ALTER TABLE $db.t RENAME COLUMN mass weight");
     String rows = OLD_ROW + "{\"k\":2,\"v\":0,\"weight\":2}\n{\"k\":3,\"weight\":3,\"Mass\":0}";
@@ -77,49 +144,38 @@ class OpenLoadSchemaChangeTest {
     assertRows(database.sendLoad("t", OLD_ROW, "format:json"), "[1, NULL]", "[2, 2]", "[3, 3]");
   }
 
-  @Test
-  void failsRetryablyIfAnotherColumnTakesResolvedKey() throws IOException {
-    database.executeSql(
-        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
-    List<String> changes =
-        List.of(
-            "ALTER TABLE $db.t RENAME COLUMN weight pounds",
-            "ALTER TABLE $db.t ADD COLUMN weight INT");
-
-    assertRetryable(
-        database.sendLoadInParts(
-            "t",
-            List.of(OLD_ROW, NEW_ROW, NEW_ROW),
-            List.of(List.of("ALTER TABLE $db.t RENAME COLUMN v weight"), changes),
-            "format:json"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"DATETIME, DATETIME(3)", "VARCHAR(20), VARCHAR(30)"})
-  void failsRetryablyIfColumnIsWidened(String type, String widerType) throws IOException {
-    database.executeSql(
-        "CREATE TABLE $db.t (k INT, v %s) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1"
-            .formatted(type));
-
-    assertRetryable(
-        database.sendLoadInTwoParts(
-            "t",
-            "{\"k\":1}",
-            List.of("ALTER TABLE $db.t MODIFY COLUMN v " + widerType),
-            "{\"k\":2,\"v\":\"2027-01-01 10:00:00.100\"}",
-            "format:json"));
-  }
-
   private JsonNode sendLoad(String head, String tail, String... changes) throws IOException {
-    database.executeSql(
-        "CREATE TABLE $db.t (k INT, v INT) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1");
+    createTable("v INT");
     return database.sendLoadInTwoParts(
         "t",
         head,
-        Stream.of(changes).map("ALTER TABLE $db.t "::concat).toList(),
+        toStatements(changes),
         tail,
         "format:json",
         "hidden_columns:__DORIS_DELETE_SIGN__");
+  }
+
+  private JsonNode sendValueAfterChange(
+      String column, String change, String value, int maxFilterRatio) throws IOException {
+    createTable("other INT, " + column);
+    return database.sendLoadInTwoParts(
+        "t",
+        "{\"k\":1}",
+        toStatements(change),
+        "{\"k\":2,\"v\":\"%s\"}".formatted(value),
+        "format:json",
+        "strict_mode:true",
+        "max_filter_ratio:" + maxFilterRatio);
+  }
+
+  private void createTable(String valueColumns) {
+    database.executeSql(
+        "CREATE TABLE $db.t (k INT, %s) UNIQUE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1"
+            .formatted(valueColumns));
+  }
+
+  private static List<String> toStatements(String... changes) {
+    return Stream.of(changes).map("ALTER TABLE $db.t "::concat).toList();
   }
 
   private void assertRows(JsonNode reply, String... expectedRows) {
