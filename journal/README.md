@@ -1,7 +1,7 @@
 # Design decisions
 
 One file per decision, with its options, numbers and wrong guesses. G1 to G19 name the performance goals, and S1 to S14 the
-safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
+safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs) has one file for each bug, by its id.
 
 ## Foundations
 
@@ -27,6 +27,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both.
 
 ## Journal and master
 
+- [The identity of a journal](journal-identity.md)
 - [The Raft library, and what it took to trust it](raft-library.md)
 - [What we assumed of SOFAJRaft, RocksDB, Netty and the MySQL protocol](library-assumptions.md)
 - [Where the time of a failover goes](failover-time.md)
