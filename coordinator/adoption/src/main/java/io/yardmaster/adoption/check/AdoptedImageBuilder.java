@@ -92,8 +92,8 @@ final class AdoptedImageBuilder {
 
   /** No manifest says whether a write deletes keys or needs them to exist, so it may do both. */
   private TransactionStatus assumeKeyConflicts(TransactionStatus status) {
-    if (manifest.catalog().tables().get(status.getTableId()) instanceof Table table
-        && table.definition().getKeyModel() == KeyModel.UNIQUE) {
+    Table table = requireNonNull(manifest.catalog().tables().get(status.getTableId()));
+if (table.definition().getKeyModel() == KeyModel.UNIQUE) {
       TransactionStatus.Builder conflicting = status.toBuilder();
       conflicting
           .getPartitionsBuilderList()

@@ -23,7 +23,7 @@ record LaterChangeCheck(
     findings.addAll(new PrecisionCheck(tier).checkPartitions(loaded));
     for (Table table : catalog.tables().values()) {
       if (catalog.findTable(table.id()).isPresent()) {
-        DynamicPartitioning.parse(table.definition(), defaultZone).stream()
+        DynamicPartitioning.parseStored(table.definition(), defaultZone).stream()
             .flatMap(rule -> rule.listExpiredPartitions(table, Instant.now()).stream())
             .forEach(entry -> checkExpiredPartition(requireNonNull(partitions.get(entry.id()))));
       }

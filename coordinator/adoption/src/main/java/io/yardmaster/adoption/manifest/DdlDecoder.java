@@ -26,6 +26,7 @@ import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -50,7 +51,7 @@ final class DdlDecoder {
     TableDefinition definition =
         TableDecoder.decodeStoredTable(
             new TableName(String.valueOf(line.databaseId()), name), create.tableDefinition());
-    DynamicPartitioning.validate(definition);
+    DynamicPartitioning.parseStored(definition, ZoneOffset.UTC);
     return new Table(
         line.id(),
         line.databaseId(),
@@ -86,10 +87,9 @@ final class DdlDecoder {
     if (line.temporary()) {
       partition.getStagingBuilder().putAllBaseVersions(line.baseVersions());
     }
-    return partition
-        .setName(TableName.checkNewName(line.name()))
-        .setBucketCount(line.tablets().size())
-        .build();
+    // A generated name has any prefix that its table was given.
+    checkValid(!line.name().isBlank(), "Partition id=%d has no name", line.id());
+    return partition.setName(line.name()).setBucketCount(line.tablets().size()).build();
   }
 
   static boolean startsAtMinimum(TableDefinition table, PartitionDefinition partition) {

@@ -7,6 +7,7 @@ import io.yardmaster.statement.definition.TablePrinter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,16 +61,41 @@ class StoredDefinitionTest {
         .contains("`p0` VALUES " + expectedValues);
   }
 
+  @Test
+  void readsAnIndexOnAHiddenColumn() throws IOException {
+    MetadataImage image =
+        readLines(
+            """
+     {"type":"table","id":2,"database_id":1,"ddl":"CREATE TABLE t (k INT, INDEX i (__DORIS_DELETE_SIGN__)) UNIQUE KEY(k)","column_ids":{"k":0,"__DORIS_DELETE_SIGN__":1},"next_column_id":2}
+     """,
+            1);
+
+    assertThat(image.catalog().getTable("d", "t").definition().getIndexClausesList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a\\tb, 1", "p, 300"})
+  void readsDynamicPartitionsWithAnyPrefix(String text, int repeatCount) throws IOException {
+    MetadataImage image =
+        readLines(
+            """
+     {"type":"table","id":2,"database_id":1,"ddl":"CREATE TABLE t (k DATE) PARTITION BY RANGE(k) () PROPERTIES ('dynamic_partition.time_unit' = 'DAY', 'dynamic_partition.end' = '1', 'dynamic_partition.prefix' = '%1$s')","column_ids":{"k":0},"next_column_id":1}
+     {"type":"partition","id":3,"table_id":2,"name":"%1$s20270109","values":"LESS THAN ('2027-01-10')","visible_version":1}
+     """
+                .formatted(text.repeat(repeatCount)),
+            1);
+
+    assertThat(image.partitions()).hasSize(1);
+  }
+
   private MetadataImage readManifest(
       int formatVersion, String definition, String... partitionValues) throws IOException {
     StringBuilder text =
         new StringBuilder(
             """
-        {"type":"header","format_version":%d,"cluster_id":1,"next_id":100,"next_txn_id":1}
-        {"type":"database","id":1,"name":"d"}
         {"type":"table","id":2,"database_id":1,"ddl":"CREATE TABLE t %s","column_ids":{"k":0,"v":1},"next_column_id":2}
         """
-                .formatted(formatVersion, definition));
+                .formatted(definition));
     for (int index = 0; index < partitionValues.length; index++) {
       text.append(
           """
@@ -77,8 +103,19 @@ class StoredDefinitionTest {
         """
               .formatted(10 + index, index, partitionValues[index]));
     }
+    return readLines(text.toString(), formatVersion);
+  }
+
+  private MetadataImage readLines(String lines, int formatVersion) throws IOException {
     Path file =
-        Files.writeString(directory.resolve("input.jsonl"), text.append("{\"type\":\"end\"}"));
+        Files.writeString(
+            directory.resolve("input.jsonl"),
+            """
+   {"type":"header","format_version":%d,"cluster_id":1,"next_id":100,"next_txn_id":1}
+   {"type":"database","id":1,"name":"d"}
+   %s{"type":"end"}
+   """
+                .formatted(formatVersion, lines));
     try (ManifestReader reader = new ManifestReader(file)) {
       return reader.readImage();
     }

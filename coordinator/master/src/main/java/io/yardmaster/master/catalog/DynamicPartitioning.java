@@ -88,7 +88,19 @@ public record DynamicPartitioning(
 
   /** Returns the table's rule if it is enabled, or throws {@code INVALID_ARGUMENT}. */
   @CanIgnoreReturnValue
-  public static Optional<DynamicPartitioning> parse(TableDefinition table, ZoneId defaultZone) {
+  static Optional<DynamicPartitioning> parse(TableDefinition table, ZoneId defaultZone) {
+    return parseRule(table, defaultZone, MAX_PREFIX_LENGTH);
+  }
+
+  /** Like {@link #parse}, but accepts the longer prefixes that earlier releases have stored. */
+  @CanIgnoreReturnValue
+  public static Optional<DynamicPartitioning> parseStored(
+      TableDefinition table, ZoneId defaultZone) {
+    return parseRule(table, defaultZone, Integer.MAX_VALUE);
+  }
+
+  private static Optional<DynamicPartitioning> parseRule(
+      TableDefinition table, ZoneId defaultZone, int maxPrefixLength) {
     PropertyReader properties = new PropertyReader(table.getPropertiesMap(), PROPERTY_PREFIX);
     properties.checkNames(SUPPORTED_PROPERTIES);
     if (!properties.hasAny() || !properties.getBoolean("enable", true)) {
@@ -129,9 +141,9 @@ public record DynamicPartitioning(
             properties.get(
                 "prefix",
                 null,
-                "at most %d characters".formatted(MAX_PREFIX_LENGTH),
+                "at most %d characters".formatted(maxPrefixLength),
                 text -> {
-                  checkArgument(text.length() <= MAX_PREFIX_LENGTH);
+                  checkArgument(text.length() <= maxPrefixLength);
                   return text;
                 }),
             columnKind,

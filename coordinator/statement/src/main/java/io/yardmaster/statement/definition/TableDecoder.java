@@ -120,7 +120,6 @@ public final class TableDecoder {
     for (int index = 0; index < columns.size(); index++) {
       DefinitionEditor.checkKeyModel(table, index);
     }
-    applyIndexes(syntax.tableElement(), table);
     if (syntax.partitionClause() != null) {
       table.setPartitioning(decodePartitioning(syntax.partitionClause(), table));
     }
@@ -129,6 +128,8 @@ public final class TableDecoder {
       addDeleteMarker(table);
     }
     applyProperties(properties, table, origin);
+    // Last, because an index may name a hidden column.
+    applyIndexes(syntax.tableElement(), table);
     return table.build();
   }
 
