@@ -93,7 +93,7 @@ final class AdoptedImageBuilder {
   /** No manifest says whether a write deletes keys or needs them to exist, so it may do both. */
   private TransactionStatus assumeKeyConflicts(TransactionStatus status) {
     Table table = requireNonNull(manifest.catalog().tables().get(status.getTableId()));
-if (table.definition().getKeyModel() == KeyModel.UNIQUE) {
+    if (table.definition().getKeyModel() == KeyModel.UNIQUE) {
       TransactionStatus.Builder conflicting = status.toBuilder();
       conflicting
           .getPartitionsBuilderList()
