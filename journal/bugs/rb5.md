@@ -1,16 +1,16 @@
-# RB5: a quotient lost its digits in an inner query
+# RB5: a quotient loses its digits in an inner query (open)
 
 **Found by** a review of the project's own records.
 
-**Symptom.** `share * 90000.00` was 0 if `share` came from a derived table, CTE, view or scalar subquery, and 0.36 otherwise. Variances and
+**Symptom.** `share * 90000.00` is 0 if `share` comes from a derived table, CTE, view or scalar subquery, and 0.36 otherwise. Variances and
 percentiles of small quotients were 0.
 
-**Cause.** The placeholder with the guard digits ended at each select list.
+**Cause.** A column of an inner query is rounded to its type, which has four more fraction digits than the dividend.
 
-**Fix.** An inner query, also a UNION ALL, has a column for each form of a quotient, and column pruning drops the one that is not used. The
-statistical aggregates take the unrounded form. The record's other points are differences that docs/sql.md lists.
+**Fix.** The statistical aggregates take the unrounded form of a quotient in their own query. An attempt to pass both forms out of an inner
+query gave a column two values (SQL-18), which was worse, and was undone. One unrounded value would change the result types and comparisons
+of stored views. A CAST of the quotient to a wider DECIMAL keeps its digits. The record's other points are differences that docs/sql.md lists.
 
-**Cost.** Arithmetic on a quotient of an inner query can now overflow from 1e22, as it does inside one query. The variance of a quotient is
-computed on the coordinator.
+**Cost.** The variance of a quotient is computed on the coordinator.
 
-**Test.** `quotients.test`.
+**Test.** `quotients.test`, and `AnswerKnownIssuesTest.keepsPrecisionOfQuotientFromView`, which is expected to fail.

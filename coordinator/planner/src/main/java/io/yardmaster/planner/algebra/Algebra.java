@@ -122,7 +122,7 @@ public final class Algebra {
         input, List.of(new WindowExpression(call, List.of(), partitionBy, orderBy)));
   }
 
-  private static RelNode createProject(RelNode input, List<RexNode> columns) {
+  public static RelNode createProject(RelNode input, List<RexNode> columns) {
     return LogicalProject.create(input, List.of(), columns, (List<String>) null, Set.of());
   }
 

@@ -38,10 +38,23 @@ final class QueryBinder {
   }
 
   /**
+   * Binds a view, common table, derived table or subquery. Its quotients are rounded to their
+   * types, so that every use of a column sees the same value.
+   */
+  Relation bindQuery(Query query, Scope outerScope) {
+    Relation relation = bindWithGuardDigits(query, outerScope);
+    return new Relation(
+        relation.node(),
+        relation.fields().stream()
+            .map(field -> field.mapValue(Quotients::selectRoundedForm))
+            .toList());
+  }
+
+  /**
    * Returns a relation with one column for each field, then one for the guard digits of each
    * quotient.
    */
-  Relation bindQuery(Query query, Scope outerScope) {
+  Relation bindWithGuardDigits(Query query, Scope outerScope) {
     return context
         .getLimits()
         .bindNestedQuery(() -> bindBody(query, addCommonTables(outerScope, query.namedQueries())));
@@ -64,7 +77,7 @@ final class QueryBinder {
         switch (query.body()) {
           case QueryBody.Select select -> new TableBinder(context, scope).bindFrom(select.from());
           case QueryBody.SetOperation operation -> bindSetOperation(operation, scope);
-          case Query nested -> bindQuery(nested, scope);
+          case Query nested -> bindWithGuardDigits(nested, scope);
         };
     return new SelectBinder(new QueryBlock(context, scope, input))
         .bindSelect(query.body() instanceof QueryBody.Select select ? select : SELECT_ALL, query);
@@ -72,7 +85,9 @@ final class QueryBinder {
 
   private Relation bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
     List<Relation> operands =
-        operation.operands().stream().map(body -> bindQuery(new Query(body), scope)).toList();
+        operation.operands().stream()
+            .map(body -> bindWithGuardDigits(new Query(body), scope))
+            .toList();
     List<Field> commonFields = findCommonFields(operands, operation.operator());
     boolean comparesRows = operation.operator() != QueryBody.SetOperator.UNION || !operation.all();
     List<Field> fields = comparesRows ? commonFields : addGuardDigits(commonFields, operands);

@@ -253,7 +253,12 @@ final class TemporalFunctionResolver {
   private Expr resolveZoneOrFormat(List<Expr> arguments) {
     Expr second = resolveFormat(arguments.getLast());
     if (!(second instanceof Constant(_, String text))) {
-      return functions.resolveCall("unix time by zone or format", arguments);
+      // Both alternatives get the result type of the one for a zone.
+      Expr moment = arguments.getFirst();
+      long digitCount =
+          Math.min(getFractionDigits(Coercions.coerceToTemporal(moment)), MAX_FRACTION_DIGITS);
+      return functions.resolveCall(
+          "unix time by zone or format", moment, arguments.getLast(), createConstant(digitCount));
     }
     return text.contains("%")
         ? functions.resolveCall("unix_timestamp", resolveParsing(arguments.getFirst(), second))

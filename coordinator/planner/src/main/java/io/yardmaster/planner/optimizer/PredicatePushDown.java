@@ -40,6 +40,10 @@ final class PredicatePushDown {
                       .toRule(),
                   withoutSimplification(CoreRules.FILTER_SET_OP_TRANSPOSE),
                   withoutSimplification(CoreRules.FILTER_SORT_TRANSPOSE),
+                  createWindowlessProjectMerge(),
+                  withoutSimplification(CoreRules.PROJECT_REMOVE)))
+          .addRuleCollection(
+              List.of(
                   withoutSimplification(CoreRules.PROJECT_MERGE),
                   withoutSimplification(CoreRules.PROJECT_REMOVE)))
           .build();
@@ -61,6 +65,24 @@ final class PredicatePushDown {
 
   private static RelOptRule withoutSimplification(RelRule<?> rule) {
     return rule.config.withRelBuilderFactory(Algebra.BUILDER_FACTORY).toRule();
+  }
+
+  /** No filter can pass a projection with a window, so merges into one wait for the filters. */
+  private static RelOptRule createWindowlessProjectMerge() {
+    return CoreRules.PROJECT_MERGE
+        .config
+        .withRelBuilderFactory(Algebra.BUILDER_FACTORY)
+        .withOperandSupplier(
+            upper ->
+                upper
+                    .operand(Project.class)
+                    .oneInput(
+                        lower ->
+                            lower
+                                .operand(Project.class)
+                                .predicate(project -> !project.containsOver())
+                                .anyInputs()))
+        .toRule();
   }
 
   private static RelRule.Config matchMovableFilter(

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.subquery.DeterminismAnalyzer;
@@ -23,6 +24,10 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /**
@@ -125,14 +130,48 @@ final class SharedRelations {
     replacement = inputs.equals(node.getInputs()) ? node : node.copy(node.getTraitSet(), inputs);
     Optional<String> cause = findCause(replacement, parents.getOrDefault(node, List.of()));
     if (cause.isPresent()) {
-      RelNode definition = preparation.apply(replacement);
-      replacement =
-          new SharedNode(
-              relations.size(), definition, ImmutableBitSet.range(Algebra.getWidth(node)).toList());
-      relations.add(new Relation(cause.get(), definition));
+      replacement = shareBelowFallibleColumns(preparation.apply(replacement), cause.get());
     }
     replacements.put(node, replacement);
     return replacement;
+  }
+
+  /**
+   * Leaves windowless columns that can fail to each reference, which computes them only for the
+   * rows that pass its own filter. The shared relation provides their operands.
+   */
+  private RelNode shareBelowFallibleColumns(RelNode definition, String cause) {
+    if (!(definition instanceof Project project)
+        || project.getProjects().stream().noneMatch(SharedRelations::isDeferred)) {
+      return addRelation(definition, cause);
+    }
+    RexBuilder builder = project.getCluster().getRexBuilder();
+    List<RexNode> sharedColumns =
+        new ArrayList<>(builder.identityProjects(project.getInput().getRowType()));
+    List<RexNode> resultColumns = new ArrayList<>();
+    for (RexNode column : project.getProjects()) {
+      if (isDeferred(column) || column instanceof RexInputRef) {
+        resultColumns.add(column);
+      } else {
+        resultColumns.add(builder.makeInputRef(column.getType(), sharedColumns.size()));
+        sharedColumns.add(column);
+      }
+    }
+    return Algebra.createProject(
+        addRelation(Algebra.createProject(project.getInput(), sharedColumns), cause),
+        resultColumns);
+  }
+
+  /** Random values come from a window too, so a column without one depends only on its operands. */
+  private static boolean isDeferred(RexNode column) {
+    return EngineOperators.canFail(column) && !RexOver.containsOver(column);
+  }
+
+  private SharedNode addRelation(RelNode definition, String cause) {
+    List<Integer> columns = ImmutableBitSet.range(Algebra.getWidth(definition)).toList();
+    SharedNode reference = new SharedNode(relations.size(), definition, columns);
+    relations.add(new Relation(cause, definition));
+    return reference;
   }
 
   /** Parents agree if the columns of all but one of them are the same in every evaluation. */

@@ -50,6 +50,12 @@ public final class ViewPrinter {
     for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
       String gap = input.getText(new Interval(previousEnd, token.getStartIndex() - 1));
       text.append(gap.isBlank() ? gap : " ");
+      // Stored text can have two adjacent minus signs, which start a comment in a client's text.
+      if (token.getText().startsWith("-")
+          && !text.isEmpty()
+          && text.charAt(text.length() - 1) == '-') {
+        text.append(' ');
+      }
       if (qualifierOffsets.contains(token.getStartIndex())) {
         text.append(quoteIdentifier(view.getDefaultDatabase())).append('.');
       }

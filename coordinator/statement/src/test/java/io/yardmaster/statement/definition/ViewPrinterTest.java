@@ -30,6 +30,12 @@ class ViewPrinterTest {
         .isEqualTo("SELECT 1 a, '/* b */'\n  FROM t");
   }
 
+  @Test
+  void separatesAdjacentMinusSigns() {
+    assertThat(printQuery("SELECT n --id\n, n*--1, '--' FROM t", "live"))
+        .isEqualTo("SELECT n - -id\n, n*- -1, '--' FROM t");
+  }
+
   private static String printQuery(String query, String database) {
     ViewDefinition view =
         ViewDefinition.newBuilder()
