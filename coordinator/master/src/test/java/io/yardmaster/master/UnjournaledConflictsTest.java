@@ -79,6 +79,17 @@ class UnjournaledConflictsTest extends ActiveMasterTestBase {
     assertConflict(describeSums(createCommit(), 0.4));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void refusesSumsBesideLevelOnePrecommitAfterTheLevelIsRaised(int level) {
+    assertAccepted(describeSums(createPrecommit(), 0.6));
+    raiseFeatureLevel(level);
+
+    Commit.Builder load = createCommit();
+    getDescribedWrite(load, level).setSumBound(0.6);
+    assertConflict(load);
+  }
+
   @Test
   void addsPrecommitToSumsThatWereRead() {
     executeCommit(createCommit());

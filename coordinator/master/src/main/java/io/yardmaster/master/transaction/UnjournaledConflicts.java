@@ -150,7 +150,8 @@ final class UnjournaledConflicts {
     boolean wasRead =
         commit.getReadVersionsList().stream()
             .anyMatch(read -> read.getPartitionId() == partitionId);
-    if (commit.getMasterChecks().getDescribedWritesCount() == 0 || (wasRead && pendingBound == 0)) {
+    boolean isDescribed = commit.getMasterChecks().getDescribedWritesCount() > 0;
+    if (pendingBound == 0 && (wasRead || !isDescribed)) {
       return Optional.empty(); // Replay or the writer's lookup decides.
     }
     double storedBound =
@@ -158,7 +159,8 @@ final class UnjournaledConflicts {
             ? commit.getMasterChecks().getStoredSumBound()
             : sumBoundsByPartitionId.getOrDefault(
                 partitionId, isUnloaded(partitionId) ? 0 : UNKNOWN_BOUND);
-    return Math.nextUp(storedBound + pendingBound + write.getSumBound()) < 1
+    // After a raise of the level, neither replay nor this class knows all bounds.
+    return isDescribed && Math.nextUp(storedBound + pendingBound + write.getSumBound()) < 1
         ? Optional.empty()
         : Optional.of(
             "together with a concurrent or pre-committed load, a SUM in partitionId=%d could exceed its type"
