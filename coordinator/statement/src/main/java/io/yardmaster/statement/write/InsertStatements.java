@@ -151,12 +151,7 @@ public final class InsertStatements {
         context.getImage().supports(Feature.TABLE_LOADERS)
             ? context.awaitResult(context.getCluster().master().allocateTxnId().copy())
             : 0;
-    long tableId =
-        context
-            .executeCommand(
-                Command.newBuilder()
-                    .setCreateTable(command.toBuilder().setLoaderTxnId(loaderTxnId)))
-            .getObjectId();
+    long tableId = createLoadedTable(command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
       Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
       LoadRequest request = SqlLoads.createRequest(table, context).build();
@@ -164,6 +159,26 @@ public final class InsertStatements {
           request, queries.planStoredQuery(context, statement.query(), request.columns()));
     } catch (RuntimeException e) {
       dropCreatedTable(tableId, loaderTxnId != 0, YardmasterException.from(e));
+      throw e;
+    }
+  }
+
+  /** The command can fail after it has created the table, such as when its replicas are late. */
+  private long createLoadedTable(Command.CreateTable command) {
+    try {
+      return context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
+    } catch (YardmasterException e) {
+      context
+          .getCluster()
+          .metadata()
+          .getImage()
+          .catalog()
+          .findTable(command.getDatabase(), command.getName())
+          .filter(
+              table ->
+                  table.awaitsFirstLoad()
+                      && table.events().getLoaderTxnId() == command.getLoaderTxnId())
+          .ifPresent(table -> dropCreatedTable(table.id(), /* hasLoader= */ true, e));
       throw e;
     }
   }

@@ -5,6 +5,7 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.yardmaster.cli.cluster.LocalCluster;
@@ -94,6 +95,23 @@ class ConcurrentWriteTest {
     cluster.getProcess(follower).kill();
     // This exceeds silent_coordinator_timeout.
     Polling.waitUntil(Duration.ofSeconds(40), () -> database.executeSql("SHOW TABLES").isEmpty());
+
+    assertThat(database.executeSql(statement, "SELECT * FROM archive")).hasSize(1);
+  }
+
+  @Test
+  void fillsTableOfCreateTableAsSelectWhoseReplicasWereLate() {
+    startCluster(1, 3);
+    String statement = "CREATE TABLE IF NOT EXISTS archive AS SELECT 1 AS k";
+    List<Member> pausedNodes = cluster.getNodes().subList(0, 2);
+    pausedNodes.forEach(node -> cluster.getProcess(node).pause());
+    assertThatThrownBy(() -> database.executeSql(statement))
+        .hasStackTraceContaining("too few backends");
+    pausedNodes.forEach(node -> cluster.getProcess(node).resume());
+    Polling.requireWithin(
+        TIMEOUT,
+        "the nodes to return",
+        () -> testCluster.getClient(0).fetchHealth().onlineNodeCount() == 3);
 
     assertThat(database.executeSql(statement, "SELECT * FROM archive")).hasSize(1);
   }
