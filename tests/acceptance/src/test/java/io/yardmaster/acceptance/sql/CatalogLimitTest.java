@@ -128,8 +128,9 @@ class CatalogLimitTest {
             () ->
                 executeSql(
                     "CREATE TABLE d.copy PROPERTIES ('replication_num' = '1') AS SELECT number * 9223372036854775807 AS n FROM numbers('number' = '3')"))
-        .hasMessageContainingAll(
-            "multiply", "Cannot drop the new table", "max_recycle_bin_percent");
+        .hasMessageContaining("multiply")
+        .hasMessageNotContaining("Cannot drop the new table");
+    assertThat(CLUSTER.getClient(0).executeSql("SHOW TABLES FROM d")).isEmpty();
   }
 
   @Test
