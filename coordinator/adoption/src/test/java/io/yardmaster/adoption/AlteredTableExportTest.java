@@ -9,19 +9,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores what CREATE TABLE cannot express from a manifest. */
 class AlteredTableExportTest {
   private static final String ADD_COLUMN =
       "ALTER TABLE freight.daily ADD COLUMN loaded DATETIME(6) DEFAULT CURRENT_TIMESTAMP";
 
-  @Test
-  void keepsTemporaryPartitionAndTimeOfAddedColumn() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsTemporaryPartitionAndTimeOfAddedColumn(int featureLevel) throws IOException {
     try (CutOverFixture fixture =
         new CutOverFixture(
             TestCluster.builder()
-                .putCoordinatorSetting("bootstrap_feature_level", "2")
+                .putCoordinatorSetting("bootstrap_feature_level", String.valueOf(featureLevel))
                 .setCoordinatorCount(1)
                 .setNodeCount(3))) {
       fixture.adoptTier();
@@ -54,8 +56,14 @@ class AlteredTableExportTest {
       assertThat(executeSql(fixture, "SELECT * FROM freight.daily"))
           .hasSize(1)
           .isEqualTo(expectedRows);
-      executeSql(fixture, "ALTER TABLE freight.daily DROP PARTITION old");
-      executeSql(fixture, "RECOVER PARTITION fix FROM freight.daily");
+      if (featureLevel == 2) {
+        executeSql(fixture, "ALTER TABLE freight.daily DROP PARTITION old");
+        executeSql(fixture, "RECOVER PARTITION fix FROM freight.daily");
+      } else {
+        executeSql(
+            fixture,
+            "ALTER TABLE freight.daily REPLACE PARTITION (old) WITH TEMPORARY PARTITION (fix)");
+      }
       assertThat(executeSql(fixture, "SELECT day FROM freight.daily"))
           .containsExactly(Map.of("day", "2"));
     }

@@ -14,6 +14,7 @@ import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.WrittenTablet;
 import io.yardmaster.metadata.history.MemoryStore;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -51,6 +52,7 @@ final class JournalChecker {
   private final Map<Long, String> mastersByEpoch = new HashMap<>();
   private final Set<ByteString> registeredIncarnations = new HashSet<>();
   private final Set<Long> discardedTxnIds = new HashSet<>();
+  private final Set<Long> forcedTxnIds = new HashSet<>();
   private final Set<Long> journaledTxnIds = new HashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
 
@@ -82,6 +84,11 @@ final class JournalChecker {
 
   boolean wereLostRowsDiscarded(long txnId) {
     return discardedTxnIds.contains(txnId);
+  }
+
+  /** Returns whether FORCE purged a partition of the transaction while it was pre-committed. */
+  boolean wasPurgedByForce(long txnId) {
+    return forcedTxnIds.contains(txnId);
   }
 
   void checkEntry(long index, long term, JournalEntry entry) {
@@ -128,7 +135,10 @@ final class JournalChecker {
       case COMMIT, COMMIT_PRECOMMITTED, ABORT ->
           checkDecision(before, record, outcome.getTransaction());
       case DISCARD_LOST_ROWS_TXN_ID -> discardedTxnIds.add(record.getDiscardLostRowsTxnId());
-      case COMMAND -> checkRecycledPrecommits(before);
+      case COMMAND -> {
+        checkRecycledPrecommits(before);
+        recordForcedPurges(before, record.getCommand().getCommand());
+      }
       case RAISE_FEATURE_LEVEL ->
           scheduler.incrementCounter(
               before.partitions().isEmpty()
@@ -171,6 +181,28 @@ final class JournalChecker {
             "partitionId=%d was dropped without FORCE under the pre-committed txnId=%d",
             write.getPartitionId(),
             txnId);
+      }
+    }
+  }
+
+  private void recordForcedPurges(MetadataImage before, Command command) {
+    if (command.getDropDatabase().getForce()
+        || command.getDropTable().getForce()
+        || command.getDropPartitions().getForce()
+        || command.getReplacePartitions().getForce()
+        || command.getDropTemporaryPartitions().getForce()
+        || command.getTruncate().getForce()) {
+      for (long txnId : before.unfinishedTransactions().keySet()) {
+        TransactionStatus status = getDecision(txnId);
+        if (status.getState() == TransactionState.PRECOMMITTED
+            && status.getPartitionsList().stream()
+                .map(PartitionWrite::getPartitionId)
+                .anyMatch(
+                    id ->
+                        before.partitions().containsKey(id)
+                            && !image.partitions().containsKey(id))) {
+          forcedTxnIds.add(txnId);
+        }
       }
     }
   }

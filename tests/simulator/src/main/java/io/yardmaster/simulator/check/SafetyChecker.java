@@ -48,6 +48,10 @@ public final class SafetyChecker {
     return journal.getImage();
   }
 
+  public boolean wasPurgedByForce(long txnId) {
+    return journal.wasPurgedByForce(txnId);
+  }
+
   public void checkEntry(JournalModel.Entry entry) {
     try {
       journal.checkEntry(entry.index(), entry.term(), JournalEntry.parseFrom(entry.data()));

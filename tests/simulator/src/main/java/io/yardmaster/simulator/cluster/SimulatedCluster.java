@@ -113,6 +113,10 @@ public final class SimulatedCluster implements NodeHost.Peers {
     return checker.getCommittedImage();
   }
 
+  public boolean wasPurgedByForce(long txnId) {
+    return checker.wasPurgedByForce(txnId);
+  }
+
   /**
    * Returns the rows at the partition's visible version, unless no node can read one of its
    * tablets.

@@ -95,8 +95,8 @@ final class Client {
         _ -> {});
   }
 
-  MetadataImage getCommittedImage() {
-    return cluster.getCommittedImage();
+  boolean wasPurgedByForce(long txnId) {
+    return cluster.wasPurgedByForce(txnId);
   }
 
   /** Describes a request that a living coordinator has not answered. */

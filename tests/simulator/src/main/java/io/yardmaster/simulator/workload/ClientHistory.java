@@ -121,15 +121,10 @@ final class ClientHistory {
   }
 
   /** A pre-commit that a client was told about ends only by request, timeout or FORCE. */
-  void checkPrecommitAbort(
-      LabeledLoad load, Duration precommitTimeout, Set<Long> unpurgedPartitionIds) {
+  void checkPrecommitAbort(LabeledLoad load, Duration precommitTimeout, boolean wasPurgedByForce) {
     scheduler.checkRule(
         load.abortRequested
-            || load.attempts.stream()
-                .anyMatch(
-                    attempt ->
-                        !attempt.refused
-                            && !unpurgedPartitionIds.containsAll(attempt.rowPartitionIds))
+            || wasPurgedByForce
             || scheduler.nanoTime() - load.startNanos >= precommitTimeout.toNanos(),
         Rule.S5,
         "The acknowledged pre-commit of label=%s was aborted without cause",

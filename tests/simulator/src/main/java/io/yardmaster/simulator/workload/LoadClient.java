@@ -234,7 +234,7 @@ record LoadClient(
             history.recordVisibility(load);
           } else if (result.state() == TransactionState.ABORTED) {
             history.checkPrecommitAbort(
-                load, precommitTimeout, client.getCommittedImage().partitions().keySet());
+                load, precommitTimeout, client.wasPurgedByForce(precommit.txnId()));
           } else if (result.state() == TransactionState.PRECOMMITTED) {
             history.recordCommitRefusal(load);
           }
