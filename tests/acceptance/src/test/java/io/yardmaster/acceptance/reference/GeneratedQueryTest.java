@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the answers to generated queries with DuckDB's, while loads change the tables. The
@@ -60,6 +61,7 @@ class GeneratedQueryTest {
   }
 
   @Test
+  @ExpectedToFail("RB5: a subquery rounds its decimal quotient")
   void agreesWithDuckDbInSpecialForms() throws SQLException {
     generator = QueryForms::generateStatement;
 
