@@ -8,4 +8,6 @@
   reads that marker.
 - **Cost.** None.
 - **Test.** `FieldMappingTest`; the cases of strict mode and `where` were written with the fix.
-- **Remains.** A marker outside `json_root`, or in an object that no path enters, is not seen.
+- **Outside `json_root`.** A marker in an enclosing object was skipped too. It now applies to all rows within that object. One that follows
+  an array of more than a batch fails the whole load, because those rows can no longer be filtered. `EnclosingDeleteMarkerTest` shows it.
+- **By design.** A marker in an object that neither encloses the row nor is entered by a path describes that object, not the row.

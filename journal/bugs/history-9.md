@@ -10,7 +10,8 @@ such advice.
 
 **Cost.** None.
 
-**Test.** `LabelInheritanceTest.recoveryEndsTheCertaintyOfTruncation`.
+**Test.** `LabelInheritanceTest.partialRecoveryEndsTheCertaintyOfTruncation`.
 
-**What remains.** The reply still says that a TRUNCATE may have removed the rows, since the table does not record whether every
-partition came back.
+**Second fix.** The reply still said that a TRUNCATE may have removed the rows after every partition had come back. The table now records its last
+removal that cannot be undone, and RECOVER reduces its events to that one and those still in the recycle bin. Tests:
+`recoveryOfAllPartitionsUndoesTruncation` and `recoveryKeepsTruncationOfPredecessor`.

@@ -13,5 +13,10 @@ deletions fail retryably until the inherited pre-commits of their partitions end
 
 **Test.** `UnjournaledConflictsTest`; `WriteOutcomeTest.levelOneKeepsColumnsNotNullAndSumsInRange`.
 
-**What remains.** Writes through a coordinator of release 0.1.0 are unchecked. So is a write from level 1 that stays unfinished
-across both the raise and a later failover, because level 2 cannot tell it from one without such effects.
+**Across the raise and a failover.** The new master did not know which writes were from level 1. An open load now sends the level at which it
+began. For pre-commits, each coordinator keeps the journal index of the raise, or that of its first snapshot if it did not replay the
+raise. So at level 2, a master that restarted since a pre-commit assumes the worst of it too, as it does of an adopted one. Test:
+`protectsLevelOneUpdatesAcrossRaiseAndFailover`.
+
+**Not fixable.** Release 0.1.0 keeps its defect until it is upgraded. It looks no keys up, so it stores such a NULL without any DELETE. Its commits
+name no columns and mark no deletions, so a newer master could only refuse all its loads into such tables, which would stop a rolling upgrade.

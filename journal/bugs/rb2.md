@@ -12,5 +12,9 @@ retryably until it ends. For an abandoned one that takes an abort or `load_preco
 
 **Test.** `UnjournaledConflictsTest`; `WriteOutcomeTest.levelOneKeepsColumnsNotNullAndSumsInRange`.
 
-**What remains.** Rows that release 0.1.0 or a previous coordinator accepted can wrap a sum by themselves. Nodes cannot read staged
-rows, so nothing can check them.
+**Follow-up.** A tester suspected that the fix also blocked a partition for a pre-commit from before its table's first SUM column, which has no bound
+either. It did. The master now tells by the journal index whether a pre-commit can be from level 1 ([LEADS-4](leads-4.md)). Test:
+`newMasterAcceptsSumsBesidePrecommitThatWroteNoSumColumn`.
+
+**Not fixable.** Rows that release 0.1.0 or a previous coordinator pre-committed can wrap a sum by themselves. The frozen protocol has no request
+that reads a staged rowset, and a published one cannot be withdrawn. Refusing every such commit would lose confirmed rows instead.

@@ -11,6 +11,6 @@ Found by an independent tester (a model) of the write path. A name that it had l
 **Test.** `OpenLoadSchemaChangeTest`: `failsRetryablyIfAnotherColumnTakesNameLearnedFromRename`,
 `failsRetryablyIfRowHasRenamedColumnAndItsReusedName` and `failsRetryablyIfKeyNamedAnotherColumnTemporarily`.
 
-**Remaining.** The check compares table definitions, not their history. It misses a name that passes to another column and leaves no
-trace there before the load checks: that column is dropped again, the name returns to its first column, or, below feature level 3,
-that column is renamed.
+**Second fix.** Comparing definitions missed a name that passed to another column and left no trace there. Each coordinator now links the
+`AlterTable` commands that it applies (`ColumnHistory`), and an open load reads all of them, at every feature level. A snapshot may skip some, so
+installing one fails the coordinator's open JSON loads retryably. Test: `failsRetryablyIfKeyNamedDroppedColumnTemporarily`.

@@ -11,5 +11,11 @@ its table has been swapped.
 
 **Test.** `CatalogChangeRaceTest.swapUnderNewNameConflictsWithEarlierLoads`.
 
-**What remains.** An open load follows its table if, after the RENAME, the new name is reassigned by two more renames or by a swap
-at level 1. Neither leaves a record.
+**Second fix.** The new name could still be reassigned by two more renames, or by a swap at level 1, which leave no record. The master now keeps the
+names that tables and databases gave up (`FormerNames`), and refuses a load if another table has a name that its own had during the load.
+That state is soft, so a load that spans both a RENAME and a failover fails. Tests: `loadFollowsRenamesUntilAnotherTableTakesIntermediateName`,
+`swapUnderNewNameAbortsLoadAtLevelOne` and `abortsLoadIfAnotherDatabaseTakesIntermediateName`.
+
+**Same mistake.** A write took its database's name from a later image than its table, so it missed a swap of databases during a
+DELETE's scan. The request now carries the image's name. Found by the same tester in the code, and not reproduced on a cluster.
+`LoadServiceTest.commitsUnderDatabaseNameOfSourceImage` was written with the fix.

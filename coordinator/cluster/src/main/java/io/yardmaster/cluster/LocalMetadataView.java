@@ -75,6 +75,11 @@ public record LocalMetadataView(
     return new LoadLocator(getHistory())::isRemoved;
   }
 
+  @Override
+  public ColumnHistory getColumnHistory() {
+    return stateMachine.getColumnHistory();
+  }
+
   private History getHistory() {
     return stateMachine.getHistory(getImage());
   }

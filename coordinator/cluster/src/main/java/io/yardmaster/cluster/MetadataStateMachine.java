@@ -10,6 +10,7 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
 import io.yardmaster.metadata.history.RocksDbStore;
 import io.yardmaster.metadata.history.VersionedStore;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.metadata.replay.JournalReplay;
@@ -24,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the journal to this coordinator's image and history store. */
 public final class MetadataStateMachine implements JournalStateMachine<AppliedEntry> {
@@ -45,6 +47,8 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile MetadataImage sampledImage = MetadataImage.EMPTY;
+  private volatile ColumnHistory columnHistory = new ColumnHistory(0, /* command= */ null);
+  private volatile long maxLevelOneIndex;
   private long sampledIntervalNumber;
 
   public MetadataStateMachine(KeyValueStore store) {
@@ -74,6 +78,18 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
     return new History(new VersionedStore(store, pinnedImage.journalIndex()), pinnedImage);
   }
 
+  /**
+   * Returns an upper bound of the journal indexes that were applied at feature level 1. It is exact
+   * unless this member learned of the raise from a snapshot.
+   */
+  public long getMaxLevelOneIndex() {
+    return maxLevelOneIndex;
+  }
+
+  ColumnHistory getColumnHistory() {
+    return columnHistory;
+  }
+
   /** Returns the first image that satisfies {@code condition}. Complete the future to give up. */
   CompletableFuture<MetadataImage> awaitImage(Predicate<MetadataImage> condition) {
     Waiter waiter = new Waiter(condition, new CompletableFuture<>());
@@ -98,6 +114,12 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
       if (!applied.versionChanges().isEmpty()) {
         changes.onVisible(applied.versionChanges());
       }
+      for (int i = 0; i < applied.outcomes().size(); i++) {
+        Command command = parsedEntry.getRecords(i).getCommand().getCommand();
+        if (command.hasAlterTable() && applied.outcomes().get(i).getErrorCode().isEmpty()) {
+          appendColumnHistory(index, command.getAlterTable());
+        }
+      }
       publishImage(applied.image());
       return applied;
     } catch (InvalidProtocolBufferException e) {
@@ -113,7 +135,9 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
 
   @Override
   public void loadSnapshot(Path directory) throws IOException {
-    publishImage(SnapshotFiles.readSnapshot(directory, store));
+    MetadataImage snapshotImage = SnapshotFiles.readSnapshot(directory, store);
+    appendColumnHistory(snapshotImage.journalIndex(), /* command= */ null);
+    publishImage(snapshotImage);
   }
 
   @Override
@@ -141,7 +165,15 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
     return FeatureLevel.HIGHEST;
   }
 
+  private void appendColumnHistory(long journalIndex, Command.@Nullable AlterTable command) {
+    ColumnHistory end = columnHistory.appendEntry(journalIndex, command);
+    columnHistory = end;
+  }
+
   private void publishImage(MetadataImage newImage) {
+    if (image.featureLevel() == FeatureLevel.LOWEST) {
+      maxLevelOneIndex = newImage.journalIndex();
+    }
     image = newImage;
     waiters.removeIf(waiter -> waiter.completeIfSatisfied(newImage));
   }

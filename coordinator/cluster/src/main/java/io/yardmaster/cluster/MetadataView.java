@@ -47,4 +47,9 @@ public interface MetadataView {
   default Predicate<TransactionStatus> createRemovedLoadFilter() {
     return load -> getImage().catalog().findTable(load.getTableId()).isEmpty();
   }
+
+  /** Returns the current end of the history, from which all later column DDL can be read. */
+  default ColumnHistory getColumnHistory() {
+    return new ColumnHistory(0, /* command= */ null);
+  }
 }

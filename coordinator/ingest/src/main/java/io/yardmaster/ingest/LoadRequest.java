@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Describes one load.
  *
  * @param table from an image behind a read barrier, so that no acknowledged DDL is missed
+ * @param resolution null if {@code table} was resolved in the current image
  * @param columns the table column of each input column; the others get their defaults
  * @param partial whether the other columns keep their stored values instead (UNIQUE tables)
  * @param partitionNames the only partitions that rows may go to; empty for all
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LoadRequest(
     Table table,
+    @Nullable NameResolution resolution,
     String user,
     String label,
     List<ColumnDefinition> columns,
@@ -56,6 +59,7 @@ public record LoadRequest(
   public LoadRequest withColumn(Table widerTable, ColumnDefinition column) {
     return new LoadRequest(
         widerTable,
+        resolution,
         user,
         label,
         Stream.concat(columns.stream(), Stream.of(column)).toList(),
@@ -77,6 +81,7 @@ public record LoadRequest(
   public static final class Builder {
     private final Table table;
     private final String user;
+    private @Nullable NameResolution resolution;
     private @Nullable String label;
     private @Nullable List<ColumnDefinition> columns;
     private boolean partial;
@@ -92,6 +97,13 @@ public record LoadRequest(
     private Builder(Table table, String user) {
       this.table = table;
       this.user = user;
+    }
+
+    /** Sets the image in which the caller resolved the table's name. */
+    @CanIgnoreReturnValue
+    public Builder setSourceImage(MetadataImage image) {
+      resolution = NameResolution.of(table, image);
+      return this;
     }
 
     @CanIgnoreReturnValue
@@ -163,6 +175,7 @@ public record LoadRequest(
     public LoadRequest build() {
       return new LoadRequest(
           table,
+          resolution,
           user,
           label == null ? UUID.randomUUID().toString() : label,
           columns == null

@@ -27,7 +27,6 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.SecondPhaseCommitter;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
-import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.protocol.PartitionVersion;
@@ -190,11 +189,16 @@ public final class LoadService {
   }
 
   private LoadLabel createLabel(LoadRequest request) {
-    Database database = context.getImage().catalog().databases().get(request.table().databaseId());
+    NameResolution resolution =
+        request.resolution() != null
+            ? request.resolution()
+            : NameResolution.of(request.table(), context.getImage());
     return LoadLabel.newBuilder()
         .setLabel(request.label())
         .setAttemptId(random.nextLong())
-        .setDatabaseName(database == null ? "" : database.name())
+        .setResolutionIndex(resolution.journalIndex())
+        .setResolutionFeatureLevel(resolution.featureLevel())
+        .setDatabaseName(resolution.databaseName())
         .setTableName(request.table().name())
         .setTableReplaceIndex(request.table().events().getReplaceIndex())
         .build();

@@ -11,6 +11,8 @@ import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.transaction.LoadPhase;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.PhaseTimes;
+import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -309,6 +311,31 @@ class LoadServiceTest {
         .extracting(LoadServiceTest::getErrorCode)
         .containsExactlyInAnyOrder(
             ErrorCode.REPLICA_UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void commitsUnderDatabaseNameOfSourceImage() {
+    MetadataImage current = master.getImage();
+    MetadataImage source =
+        new MetadataImage(
+            0,
+            current.cluster(),
+            current.nodes(),
+            current.catalog().linkDatabase(new Database(FakeMaster.DATABASE_ID, "before_rename")),
+            current.accounts(),
+            current.partitions(),
+            current.unfinishedTransactions(),
+            current.idBlocks());
+    try (Load load =
+        cluster
+            .getService(0)
+            .beginLoad(LoadRequest.builder(table, "loader").setSourceImage(source).build())) {
+      var _ = load.commit();
+    }
+    loop.advanceMillis(100);
+
+    assertThat(master.acceptedCommits.getFirst().getLabels(0).getDatabaseName())
+        .isEqualTo("before_rename");
   }
 
   private List<CompletableFuture<LoadResult>> submitOnEachCoordinator() {

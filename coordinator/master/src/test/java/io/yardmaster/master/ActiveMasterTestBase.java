@@ -164,7 +164,9 @@ abstract class ActiveMasterTestBase {
         .addLabelsBuilder()
         .setLabel("load-" + commit.getTxnId())
         .setDatabaseName(DATABASE)
-        .setTableName(table.name());
+        .setTableName(table.name())
+        .setResolutionIndex(image.journalIndex())
+        .setResolutionFeatureLevel(image.featureLevel());
     commit.addPartitionsBuilder().setPartitionId(table.getPartition("p").id()).setRowCount(1);
     StagedReplicas.Builder staged = commit.getStagedBuilder().setReplicaIdLimit(image.nextId());
     for (StorageNode node : image.nodes().values()) {

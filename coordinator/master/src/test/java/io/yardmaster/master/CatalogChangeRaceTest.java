@@ -195,4 +195,64 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     loop.runFor(Duration.ofSeconds(15));
     assertThat(term.getImage().partitions()).doesNotContainKey(partitionId);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void loadFollowsRenamesUntilAnotherTableTakesIntermediateName(int level) {
+    raiseFeatureLevel(level);
+    Commit.Builder first = createCommit();
+    Commit.Builder second = createCommit();
+    Commit.Builder third = createCommit();
+    executeCommand(createRename(liveId, "events"));
+    executeCommand(createRename(liveId, "old"));
+    assertThat(executeCommit(first).getState()).isEqualTo(TransactionState.COMMITTED);
+
+    executeCommand(createRename(stagingId, "events"));
+
+    assertThat(executeCommit(second).getState()).isEqualTo(TransactionState.ABORTED);
+    restartMaster();
+    assertThat(executeCommit(third).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
+  @Test
+  void swapUnderNewNameAbortsLoadAtLevelOne() {
+    Commit.Builder load = createCommit();
+    executeCommand(createRename(liveId, "events"));
+    executeCommand(createSwap());
+
+    assertThat(executeCommit(load).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
+  @Test
+  void abortsLoadIfAnotherDatabaseTakesIntermediateName() {
+    Commit.Builder load = createCommit();
+    renameDatabase(DATABASE, "cargo");
+    renameDatabase("cargo", "archive");
+    executeCommand(
+        Command.newBuilder()
+            .setCreateDatabase(Command.CreateDatabase.newBuilder().setName("cargo")));
+    Command.Builder creation = defineTable("live");
+    creation.getCreateTableBuilder().setDatabase("cargo");
+    executeCommand(creation);
+
+    assertThat(executeCommit(load).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
+  @Test
+  void loadIgnoresNamesThatItsTableLostBeforeItStarted() {
+    executeCommand(createRename(liveId, "old"));
+    executeCommand(createRename(stagingId, "live"));
+    executeCommand(defineTable("staging"));
+    Commit.Builder load = createCommit();
+    executeCommand(createRename(stagingId, "events"));
+
+    assertThat(executeCommit(load).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  private void renameDatabase(String name, String newName) {
+    executeCommand(
+        Command.newBuilder()
+            .setRenameDatabase(
+                Command.RenameDatabase.newBuilder().setName(name).setNewName(newName)));
+  }
 }

@@ -122,6 +122,49 @@ class UnjournaledConflictsTest extends ActiveMasterTestBase {
     assertConflict(describeDeletion(createCommit()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void protectsLevelOneUpdatesAcrossRaiseAndFailover(int level) {
+    recreateLiveTable(KeyModel.UNIQUE, Column.newBuilder());
+    Commit.Builder openUpdate = describeUpdate(createCommit());
+    assertAccepted(describeDeletion(createCommit()));
+    long txnId = executeCommit(describeUpdate(createPrecommit())).getTxnId();
+    raiseFeatureLevel(level);
+
+    restartMaster();
+
+    assertConflict(describeDeletion(createCommit()));
+    commitPrecommitted(txnId);
+    assertConflict(openUpdate);
+    assertAccepted(describeDeletion(createCommit()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void newMasterAcceptsDeletionBesidePrecommitThatJournaledNoEffect(int level) {
+    raiseFeatureLevel(level);
+    recreateLiveTable(KeyModel.UNIQUE, Column.newBuilder());
+    executeCommit(createPrecommit());
+
+    restartMaster();
+
+    assertAccepted(describeDeletion(createCommit()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void newMasterAcceptsSumsBesidePrecommitThatWroteNoSumColumn(int level) {
+    raiseFeatureLevel(level);
+    recreateLiveTable(KeyModel.AGGREGATE, Column.newBuilder().setAggregation(Aggregation.SUM));
+    executeCommit(createPrecommit());
+
+    restartMaster();
+
+    Commit.Builder load = createCommit();
+    getDescribedWrite(load, level).setSumBound(0.1);
+    assertAccepted(load);
+  }
+
   private Commit.Builder describeUpdate(Commit.Builder commit) {
     getDescribedWrite(commit, 1).setKeysReadIndex(term.getImage().journalIndex());
     return commit;

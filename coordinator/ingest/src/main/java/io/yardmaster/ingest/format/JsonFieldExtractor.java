@@ -176,8 +176,8 @@ final class JsonFieldExtractor {
           unknownKeys.add(key);
         }
         parser.nextToken();
-        if (child == null) {
-          checkIgnoredMember(key, parser);
+        if (child == null && marksDeletion(key, parser)) {
+          row.setUnreadDeleteMarker(key);
         }
         visitValue(parser, child);
       }
@@ -189,10 +189,8 @@ final class JsonFieldExtractor {
   }
 
   /** A delete that is loaded as a row would overwrite the stored values with NULL. */
-  private void checkIgnoredMember(String key, JsonParser parser) throws IOException {
-    if (InputFields.isDeleteMarker(key) && InputFields.marksDeletion(parser.getText())) {
-      row.setUnreadDeleteMarker(key);
-    }
+  static boolean marksDeletion(String key, JsonParser parser) throws IOException {
+    return InputFields.isDeleteMarker(key) && InputFields.marksDeletion(parser.getText());
   }
 
   private static String copyStructure(JsonParser parser) throws IOException {

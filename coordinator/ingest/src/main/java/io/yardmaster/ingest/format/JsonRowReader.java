@@ -49,6 +49,8 @@ final class JsonRowReader {
   /** The current line, until all of it is known to be valid JSON. */
   private @Nullable String uncheckedLine;
 
+  private long rowCount;
+
   JsonRowReader(Json format, InputFields fields, RowConsumer consumer) {
     if (!format.paths().isEmpty() && format.paths().size() != fields.getCount()) {
       throw new YardmasterException(
@@ -140,6 +142,8 @@ final class JsonRowReader {
       return true;
     }
     boolean found = false;
+    long previousRowCount = rowCount;
+    String deleteMarker = null;
     if (parser.currentToken().isStructStart()) {
       for (int i = 0; !parser.nextToken().isStructEnd(); i++) {
         Step step = new Index(i);
@@ -150,15 +154,22 @@ final class JsonRowReader {
         if (step.equals(path.getFirst())) {
           found |= followPath(parser, path.subList(1, path.size()));
         } else {
+          if (step instanceof Member(String key) && JsonFieldExtractor.marksDeletion(key, parser)) {
+            deleteMarker = key;
+          }
           parser.skipChildren();
         }
       }
+    }
+    if (deleteMarker != null) {
+      consumer.markLastRowsDeleted(rowCount - previousRowCount, deleteMarker);
     }
     return found;
   }
 
   private void readRow(JsonParser parser) throws IOException {
     long lineNumber = getLineNumber(parser);
+    rowCount++;
     try {
       TextRow row = extractor.extractRow(parser);
       checkRestOfLine(parser);

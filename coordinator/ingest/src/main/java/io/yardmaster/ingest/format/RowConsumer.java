@@ -20,6 +20,12 @@ public interface RowConsumer {
   /** The reader reuses {@code row} after this call. */
   void acceptRow(long lineNumber, TextRow row);
 
+  /**
+   * Reports that the key {@code marker} marks the last {@code rowCount} rows, accepted or rejected,
+   * as deleted.
+   */
+  default void markLastRowsDeleted(long rowCount, String marker) {}
+
   /** Reports a malformed row. The reader continues with the next one. */
   void rejectRow(long lineNumber, String reason, String rowText);
 }

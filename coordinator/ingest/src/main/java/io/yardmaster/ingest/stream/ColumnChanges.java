@@ -1,6 +1,9 @@
 package io.yardmaster.ingest.stream;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import io.yardmaster.cluster.ColumnHistory;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -8,7 +11,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
-import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.Command;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
@@ -16,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Follows column DDL during a load that matches JSON keys with the table's columns. A sender may
@@ -33,20 +35,32 @@ final class ColumnChanges {
   /** The results of {@link #resolveKey}, which the parser caches, by lower-case key. */
   private final Map<String, Integer> columnIdsByResolvedKey = new HashMap<>();
 
+  /** The lower-case names that DDL has given columns during the load, including dropped columns. */
+  private final SetMultimap<Integer, String> namesByColumnId = HashMultimap.create();
+
+  private final long startJournalIndex;
+  private ColumnHistory history;
   private long ignoredKeyCharacters;
   private Table currentTable;
 
-  /** The definition at the last {@link #checkRejection}. */
-  private TableDefinition checkedDefinition;
+  /** Whether the table was altered since the last {@link #checkRejection}. */
+  private boolean hasUncheckedChange;
 
   /** {@link #currentTable} has all DDL that preceded this many bytes of the body. */
   private long coveredByteCount;
 
-  ColumnChanges(MetadataView metadata, Table table, LongSupplier readByteCount) {
+  /** {@code table} is as of {@code startJournalIndex}, and {@code history} is no later. */
+  ColumnChanges(
+      MetadataView metadata,
+      Table table,
+      long startJournalIndex,
+      ColumnHistory history,
+      LongSupplier readByteCount) {
+    this.startJournalIndex = startJournalIndex;
+    this.history = history;
     this.metadata = metadata;
     this.readByteCount = readByteCount;
     currentTable = table;
-    checkedDefinition = table.definition();
   }
 
   /**
@@ -74,16 +88,14 @@ final class ColumnChanges {
 
   /** Throws {@code CONFLICT} if a resolved key or a mapped name has passed to another column. */
   void checkMappedNames(Table mappedTable) {
-    for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
-      int id = getId(column);
-      if (streamNames(column)
-          .anyMatch(
-              name ->
-                  columnIdsByResolvedKey.getOrDefault(name, id) != id
-                      || getId(mappedTable.findColumn(name).orElse(column)) != id)) {
-        throw createConflict(column);
-      }
-    }
+    var _ = refreshTable();
+    namesByColumnId.forEach(
+        (id, name) -> {
+          if (!columnIdsByResolvedKey.getOrDefault(name, id).equals(id)
+              || mappedTable.findColumn(name).filter(mapped -> getId(mapped) != id).isPresent()) {
+            throw createConflict(name);
+          }
+        });
   }
 
   /** Throws {@code CONFLICT} if the load stores values in an outdated form, such as rounded. */
@@ -93,12 +105,12 @@ final class ColumnChanges {
 
   /** Throws {@code CONFLICT} if DDL may be why a row is rejected, so that a retry could load it. */
   void checkRejection(Table mappedTable) {
-    TableDefinition definition = refreshTable().definition();
-    if (!definition.equals(checkedDefinition)) {
+    var _ = refreshTable();
+    if (hasUncheckedChange) {
       checkMappedNames(mappedTable);
       checkIgnoredKeys(mappedTable);
       checkTypes(mappedTable, /* rejectsRow= */ true);
-      checkedDefinition = definition;
+      hasUncheckedChange = false;
     }
   }
 
@@ -107,10 +119,10 @@ final class ColumnChanges {
     for (ColumnDefinition column : refreshTable().definition().getColumnsList()) {
       boolean isUnmapped = mappedTable.findColumn(column.getName()).isEmpty();
       if ((hasUntrackedKeys() && isUnmapped)
-          || streamNames(column)
+          || namesByColumnId.get(getId(column)).stream()
               .anyMatch(
                   name -> ignoredKeys.contains(name) && mappedTable.findColumn(name).isEmpty())) {
-        throw createConflict(column);
+        throw createConflict(column.getName());
       }
     }
   }
@@ -139,10 +151,13 @@ final class ColumnChanges {
         && ColumnValues.holdsJson(mapped) == ColumnValues.holdsJson(current);
   }
 
-  /** Returns the current and former names of {@code column} in lower case. */
-  private static Stream<String> streamNames(ColumnDefinition column) {
-    return Stream.concat(Stream.of(column.getName()), column.getFormerNamesList().stream())
-        .map(name -> name.toLowerCase(Locale.ROOT));
+  private void recordNames(Command.AlterTable command) {
+    if (command.getTableId() == currentTable.id()) {
+      hasUncheckedChange = true;
+      for (ColumnDefinition column : command.getDefinition().getColumnsList()) {
+        namesByColumnId.put(getId(column), column.getName().toLowerCase(Locale.ROOT));
+      }
+    }
   }
 
   private static int getId(ColumnDefinition column) {
@@ -162,14 +177,23 @@ final class ColumnChanges {
               .catalog()
               .findTable(currentTable.id())
               .orElse(currentTable);
+      history =
+          history.readCommands(
+              startJournalIndex,
+              this::recordNames,
+              () -> {
+                throw new YardmasterException(
+                    ErrorCode.CONFLICT,
+                    "The coordinator installed a metadata snapshot during the load, and may have missed column changes. Retry the load");
+              });
     }
     return currentTable;
   }
 
-  private static YardmasterException createConflict(ColumnDefinition column) {
+  private static YardmasterException createConflict(String columnName) {
     return new YardmasterException(
         ErrorCode.CONFLICT,
         "Column %s was added or renamed after the load had resolved that JSON key. Retry the load"
-            .formatted(column.getName()));
+            .formatted(columnName));
   }
 }

@@ -32,6 +32,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -175,12 +177,14 @@ final class ColumnMapping {
    *
    * @param unsequencedRows the rows that lack a field for which {@link #isSequenceSource} holds
    * @param unreadMarkersByRow the keys that mark rows as deleted and are no fields
+   * @param storedRowListener receives the index of each row that the load stores, ascending
    */
   int appendRows(
       Batch fieldRows,
       BitSet unsequencedRows,
       Map<Integer, String> unreadMarkersByRow,
       RowSelection selection,
+      IntConsumer storedRowListener,
       Load load) {
     Vector[] values = new Vector[fieldRows.getColumnCount() + derivedFields.size()];
     Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), values.length, slot -> values[slot]);
@@ -202,10 +206,12 @@ final class ColumnMapping {
         }
       }
     }
+    IntPredicate isDeletion =
+        row ->
+            convertedMarkerIndex >= 0 && converted.getColumn(convertedMarkerIndex).getBoolean(row);
     BiConsumer<Integer, String> requireDeletion =
         (row, marker) -> {
-          if (convertedMarkerIndex < 0
-              || !converted.getColumn(convertedMarkerIndex).getBoolean(row)) {
+          if (!isDeletion.test(row)) {
             selection.rejectRow(row, InputFields.describeIgnoredDeletion(marker));
           }
         };
@@ -226,6 +232,11 @@ final class ColumnMapping {
                     row,
                     "the row lacks the table's sequence column " + slots.get(sequenceSlot).name()));
     load.appendConvertedRows(converted, selection);
+    for (int row = 0; row < converted.getRowCount(); row++) {
+      if (selection.isSelected(row) && !isDeletion.test(row)) {
+        storedRowListener.accept(row);
+      }
+    }
     return unselectedCount;
   }
 

@@ -1,11 +1,15 @@
 package io.yardmaster.ingest.stream;
 
 import io.yardmaster.admission.RequestControl;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchBuilder;
 import io.yardmaster.ingest.Load;
+import io.yardmaster.ingest.format.InputFields;
+import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.format.MultilineRecords;
 import io.yardmaster.ingest.format.RowConsumer;
 import io.yardmaster.ingest.format.Text;
@@ -39,8 +43,15 @@ final class RowBatcher implements RowConsumer {
   private final RowReport report;
   private final int maxBatchRowCount;
 
+  /** Whether a delete marker can follow its row, so that a full batch waits for the next row. */
+  private final boolean mayHaveTrailingMarker;
+
   private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
   private final LongArrayList lineNumbers = new LongArrayList();
+
+  /** For each row of the batch, its index among all accepted and rejected rows. */
+  private final LongArrayList inputRowIndexes = new LongArrayList();
+
   private final BitSet unsequencedRows = new BitSet(0);
   private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
   private final Map<Integer, String> unreadDeleteMarkersByRow = new HashMap<>();
@@ -48,6 +59,8 @@ final class RowBatcher implements RowConsumer {
   private List<DataType> fieldTypes;
   private BatchBuilder batch;
   private long batchBytes;
+  private long inputRowCount;
+  private long lastStoredRowIndex = -1;
 
   /** {@code columnChanges} is null if DDL cannot change which column a field belongs to. */
   RowBatcher(
@@ -62,6 +75,8 @@ final class RowBatcher implements RowConsumer {
     this.options = options;
     this.report = report;
     maxBatchRowCount = load.getMaxBatchRowCount();
+    mayHaveTrailingMarker =
+        options.format() instanceof InputFormat.Json json && !json.root().steps().isEmpty();
     fieldTypes = Collections.nCopies(mapping.getFields().names().size(), Types.STRING);
     batch = new BatchBuilder(fieldTypes);
   }
@@ -93,6 +108,7 @@ final class RowBatcher implements RowConsumer {
 
   @Override
   public void acceptRow(long lineNumber, TextRow row) {
+    flushFullBatch();
     for (int field = 0;
         row.getLength() > Types.MAX_STRING_BYTES && field < fieldTypes.size();
         field++) {
@@ -130,7 +146,31 @@ final class RowBatcher implements RowConsumer {
     }
     batch.finishRows(1);
     lineNumbers.add(lineNumber);
+    inputRowIndexes.add(inputRowCount++);
     report.countRow();
+    if (!mayHaveTrailingMarker) {
+      flushFullBatch();
+    }
+  }
+
+  @Override
+  public void markLastRowsDeleted(long rowCount, String marker) {
+    long firstRowIndex = inputRowCount - rowCount;
+    if (lastStoredRowIndex >= firstRowIndex) {
+      // A flushed row can no longer be filtered.
+      throw new YardmasterException(
+          ErrorCode.INVALID_DATA,
+          "For each of the %d rows of an array at json_root, %s"
+              .formatted(rowCount, InputFields.describeIgnoredDeletion(marker)));
+    }
+    for (int row = inputRowIndexes.size() - 1;
+        row >= 0 && inputRowIndexes.getLong(row) >= firstRowIndex;
+        row--) {
+      unreadDeleteMarkersByRow.put(row, marker);
+    }
+  }
+
+  private void flushFullBatch() {
     if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();
       startBatch();
@@ -142,6 +182,7 @@ final class RowBatcher implements RowConsumer {
     batch = new BatchBuilder(fieldTypes, lineNumbers.size());
     batchBytes = 0;
     lineNumbers.clear();
+    inputRowIndexes.clear();
     unsequencedRows.clear();
     unreadDeleteMarkersByRow.clear();
     absorbedLineCountsByRow.clear();
@@ -154,6 +195,7 @@ final class RowBatcher implements RowConsumer {
       flushRows(); // An earlier row may have the first error.
     }
     report.countRow();
+    inputRowCount++;
     recordRejection(lineNumber, reason, () -> rowText);
     if (endsLoad) {
       report.checkFilterRatio(0);
@@ -182,7 +224,13 @@ final class RowBatcher implements RowConsumer {
               recordRejection(lineNumber, reason, () -> describeRow(rows, row));
             });
     report.countUnselected(
-        mapping.appendRows(rows, unsequencedRows, unreadDeleteMarkersByRow, selection, load));
+        mapping.appendRows(
+            rows,
+            unsequencedRows,
+            unreadDeleteMarkersByRow,
+            selection,
+            row -> lastStoredRowIndex = inputRowIndexes.getLong(row),
+            load));
     if (options.maxFilterRatio() == 0) {
       report.checkFilterRatio(0);
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.yardmaster.admission.RequestControl;
+import io.yardmaster.cluster.ColumnHistory;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
@@ -119,6 +120,7 @@ public final class StreamLoader {
 
     CompletableFuture<LoadResult> loadBody() throws IOException {
       boolean isBodyComplete = request.body().isComplete();
+      ColumnHistory columnHistory = loader.metadata.getColumnHistory();
       // Without the barrier, a load that follows DDL on another coordinator could go to the table
       // that was just replaced, or drop the column that was just added.
       MetadataImage image = Futures.await(loader.metadata.awaitReadBarrier());
@@ -132,6 +134,7 @@ public final class StreamLoader {
       ColumnMapping mapping = new ColumnMapping(table, options, loader.binder);
       LoadRequest loadRequest =
           LoadRequest.builder(table, request.user())
+              .setSourceImage(image)
               .setLabel(label)
               .setColumns(mapping.getColumns())
               .setPartial(options.mapping().partial())
@@ -162,7 +165,12 @@ public final class StreamLoader {
                 && json.paths().isEmpty();
         ColumnChanges columnChanges =
             followsColumnChanges
-                ? new ColumnChanges(loader.metadata, table, () -> isBodyComplete ? 0 : byteCount)
+                ? new ColumnChanges(
+                    loader.metadata,
+                    table,
+                    image.journalIndex(),
+                    columnHistory,
+                    () -> isBodyComplete ? 0 : byteCount)
                 : null;
         RowBatcher batcher = new RowBatcher(mapping, columnChanges, load, options, report);
         return loader

@@ -76,6 +76,11 @@ public final class Term {
     return journalWriter.getImage();
   }
 
+  /** Returns an upper bound of the journal indexes that were applied at feature level 1. */
+  public long getMaxLevelOneIndex() {
+    return environment.stateMachine().getMaxLevelOneIndex();
+  }
+
   public History getHistory() {
     return environment.stateMachine().getHistory(getImage());
   }

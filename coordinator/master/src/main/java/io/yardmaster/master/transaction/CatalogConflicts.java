@@ -46,15 +46,17 @@ public final class CatalogConflicts {
 
   /**
    * Returns a reason if a name that {@code commit} resolved now refers to another table. If the
-   * name is free, it fails if the table was swapped under its new name. A pre-commit then fails in
-   * any case, since a CREATE TABLE may be in flight.
+   * name is free, it fails if the table was swapped, or has lost a later name. A pre-commit then
+   * fails in any case, since a CREATE TABLE may be in flight.
    */
-  static Optional<String> findRejectionReason(Commit commit, MetadataImage image) {
+  static Optional<String> findRejectionReason(
+      Commit commit, MetadataImage image, FormerNames formerNames) {
     Catalog catalog = image.catalog();
     if (catalog.findTable(commit.getTableId()).isEmpty()) {
       return Optional.empty(); // Replay reports the drop.
     }
-    long replaceIndex = catalog.getTable(commit.getTableId()).events().getReplaceIndex();
+    Table target = catalog.getTable(commit.getTableId());
+    long replaceIndex = target.events().getReplaceIndex();
     return commit.getLabelsList().stream()
         .filter(label -> !label.getTableName().isEmpty())
         .filter(
@@ -62,9 +64,12 @@ public final class CatalogConflicts {
                 catalog
                     .findTable(label.getDatabaseName(), label.getTableName())
                     .map(table -> table.id() != commit.getTableId())
-                    .orElse(
-                        commit.getPrecommitTimeoutMillis() > 0
-                            || label.getTableReplaceIndex() != replaceIndex))
+                    .orElseGet(
+                        () ->
+                            commit.getPrecommitTimeoutMillis() > 0
+                                || label.getTableReplaceIndex() != replaceIndex
+                                || formerNames.mayHaveLostName(
+                                    target, label.getResolutionIndex(), catalog)))
         .findFirst()
         .map(
             label ->
@@ -98,7 +103,12 @@ public final class CatalogConflicts {
     Commit.Builder result = commit.toBuilder().clearLabels();
     for (LoadLabel label : commit.getLabelsList()) {
       result.addLabels(
-          label.toBuilder().clearDatabaseName().clearTableName().clearTableReplaceIndex());
+          label.toBuilder()
+              .clearDatabaseName()
+              .clearTableName()
+              .clearTableReplaceIndex()
+              .clearResolutionIndex()
+              .clearResolutionFeatureLevel());
     }
     return result.build();
   }

@@ -7,6 +7,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeCommands;
 import io.yardmaster.master.repair.RepairScheduler;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.WrittenTablet;
@@ -44,6 +45,7 @@ public final class TransactionManager {
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
   private final LoadFences fences;
+  private final FormerNames formerNames;
   private final CommitBarrier barrier;
   private final PrecommitLimit precommitLimit;
   private final UnjournaledConflicts unjournaledConflicts;
@@ -81,6 +83,7 @@ public final class TransactionManager {
     this.repairs = repairs;
     this.nodeCommands = nodeCommands;
     fences = new LoadFences(term);
+    formerNames = new FormerNames(term);
     barrier = new CommitBarrier(term);
     precommitLimit = new PrecommitLimit(term);
     unjournaledConflicts = new UnjournaledConflicts(term);
@@ -106,12 +109,15 @@ public final class TransactionManager {
       return;
     }
     barrier.runExclusive(
-        release ->
-            execution.accept(
-                () -> {
-                  abortIncompletePrecommits();
-                  release.run();
-                }));
+        release -> {
+          Catalog before = term.getImage().catalog();
+          execution.accept(
+              () -> {
+                formerNames.recordCommand(command, before);
+                abortIncompletePrecommits();
+                release.run();
+              });
+        });
   }
 
   private void abortIncompletePrecommits() {
@@ -322,7 +328,10 @@ public final class TransactionManager {
         .or(
             () ->
                 describeDivergence(commit.getPartitionsList())
-                    .or(() -> CatalogConflicts.findRejectionReason(commit, term.getImage()))
+                    .or(
+                        () ->
+                            CatalogConflicts.findRejectionReason(
+                                commit, term.getImage(), formerNames))
                     .or(() -> fences.findRejectionReason(commit))
                     .or(() -> findReplayDefect(record))
                     .or(() -> precommitLimit.tryReserveRowsets(commit))

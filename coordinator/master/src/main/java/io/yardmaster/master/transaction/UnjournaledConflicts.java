@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -34,7 +35,9 @@ final class UnjournaledConflicts {
 
   private final Term term;
 
-  /** A deletion that committed up to this journal index may be unknown to this master. */
+  /**
+   * A deletion that committed at level 1 up to this journal index may be unknown to this master.
+   */
   private final long unknownDeletionIndex;
 
   /** The writes of commits in flight, and of pre-commits. */
@@ -49,11 +52,9 @@ final class UnjournaledConflicts {
   UnjournaledConflicts(Term term) {
     this.term = term;
     MetadataImage image = term.getImage();
-    unknownDeletionIndex =
-        image.supports(Feature.KEY_DELETION_CONFLICTS) ? 0 : image.journalIndex();
+    unknownDeletionIndex = image.journalIndex();
     image.unfinishedTransactions().values().stream()
-        .map(UnfinishedTransaction::getStatus)
-        .filter(status -> status.getState() == TransactionState.PRECOMMITTED)
+        .filter(transaction -> transaction.getStatus().getState() == TransactionState.PRECOMMITTED)
         .forEach(this::inheritPrecommit);
   }
 
@@ -71,7 +72,10 @@ final class UnjournaledConflicts {
     }
     return listWrites(commit).stream()
         .flatMap(
-            write -> findDeletionConflict(write).or(() -> findSumConflict(commit, write)).stream())
+            write ->
+                findDeletionConflict(commit, write)
+                    .or(() -> findSumConflict(commit, write))
+                    .stream())
         .findFirst();
   }
 
@@ -104,11 +108,15 @@ final class UnjournaledConflicts {
     }
   }
 
-  private Optional<String> findDeletionConflict(PartitionWrite write) {
+  private Optional<String> findDeletionConflict(Commit commit, PartitionWrite write) {
+    boolean beganAtLevelOne =
+        commit.getLabelsList().stream()
+            .anyMatch(label -> label.getResolutionFeatureLevel() == FeatureLevel.LOWEST);
     long partitionId = write.getPartitionId();
     boolean needsKeys = write.getKeysReadIndex() > 0;
     if (needsKeys
-        && deletionIndexesByPartitionId.getOrDefault(partitionId, unknownDeletionIndex)
+        && deletionIndexesByPartitionId.getOrDefault(
+                partitionId, beganAtLevelOne ? unknownDeletionIndex : 0)
             > write.getKeysReadIndex()) {
       return Optional.of(
           "in partitionId=%d, a concurrent deletion may have removed keys of this partial update, which omits a NOT NULL or time-default column"
@@ -167,14 +175,16 @@ final class UnjournaledConflicts {
                 .formatted(partitionId));
   }
 
-  private void inheritPrecommit(TransactionStatus precommit) {
+  private void inheritPrecommit(UnfinishedTransaction transaction) {
+    TransactionStatus precommit = transaction.getStatus();
     Table table = term.getImage().catalog().tables().get(precommit.getTableId());
     if (table == null) {
       return;
     }
     TableDefinition definition = table.definition();
+    boolean mayLackEffects = mayLackEffects(transaction);
     boolean mayNeedKeys =
-        unknownDeletionIndex > 0
+        mayLackEffects
             && definition.getKeyModel() == KeyModel.UNIQUE
             && definition.getColumnsList().stream()
                 .skip(definition.getKeyColumnCount())
@@ -187,7 +197,7 @@ final class UnjournaledConflicts {
       PartitionWrite.Builder assumed = write.toBuilder();
       if (mayNeedKeys) {
         assumed.setDeletesKeys(true).setKeysReadIndex(unknownDeletionIndex);
-      } else if (hasSums && write.getSumBound() == 0) {
+      } else if (mayLackEffects && hasSums && write.getSumBound() == 0) {
         assumed.setSumBound(UNKNOWN_BOUND);
       } else if (!hasUnprotectedSums(write)) {
         continue;
@@ -195,6 +205,17 @@ final class UnjournaledConflicts {
       addPendingWrite(
           new PendingWrite(precommit.getTxnId(), /* isPrecommit= */ true, assumed.build()));
     }
+  }
+
+  /** Returns whether {@code precommit} may be from level 1, or adopted without its effects. */
+  private boolean mayLackEffects(UnfinishedTransaction precommit) {
+    TransactionStatus status = precommit.getStatus();
+    // Only level 3 journals the table's name.
+    return precommit.getTableName().isEmpty()
+        && status.getPartitionsList().stream()
+            .noneMatch(write -> write.getDeletesKeys() || write.getKeysReadIndex() > 0)
+        && (status.getTxnId() < term.getImage().cluster().getFirstTxnId()
+            || status.getJournalIndex() <= term.getMaxLevelOneIndex());
   }
 
   /** Returns whether replay would accept a deletion of stored sums that a pre-commit needs. */

@@ -25,7 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.stream.LongStream;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -129,18 +129,16 @@ public record History(VersionedStore store, MetadataImage image) {
     store.put(createLabelKey(databaseId, label), LabelStatus.getDefaultInstance());
   }
 
-  /** Returns whether {@code release} exempts the labels of {@code tableId}. */
-  public boolean keepsTable(LabelRelease release, long tableId) {
-    List<Long> keptIds = release.getKeptTableIdsList();
-    return Collections.binarySearch(keptIds, tableId) >= 0
-        || streamKeepingLineageIds(tableId)
-            .anyMatch(id -> Collections.binarySearch(keptIds, id) >= 0);
-  }
-
-  private LongStream streamKeepingLineageIds(long tableId) {
-    return image.supports(Feature.LABEL_LINEAGES)
-        ? getLineages(tableId).values().stream().mapToLong(TableLineage::getOriginalTableId)
-        : LongStream.of(getOriginalTableId(tableId));
+  /** Returns whether {@code release} exempts {@code label} because of its table. */
+  public boolean keepsLabel(LabelRelease release, LabelStatus label) {
+    LongPredicate isKept = id -> Collections.binarySearch(release.getKeptTableIdsList(), id) >= 0;
+    long tableId = label.getTableId();
+    return isKept.test(tableId)
+        || isKept.test(getOriginalTableId(tableId))
+        || (image.supports(Feature.LABEL_LINEAGES)
+            && new LoadLocator(this)
+                .streamLineageIds(tableId, getTransaction(label.getTxnId()).getJournalIndex())
+                .anyMatch(isKept));
   }
 
   public LoadPresence getLoadPresence(TransactionStatus load, Table table) {
@@ -277,7 +275,7 @@ public record History(VersionedStore store, MetadataImage image) {
   }
 
   private boolean includesLabel(LabelRelease release, LabelStatus label) {
-    if (keepsTable(release, label.getTableId())) {
+    if (keepsLabel(release, label)) {
       return false;
     }
     TransactionStatus transaction = getTransaction(label.getTxnId());

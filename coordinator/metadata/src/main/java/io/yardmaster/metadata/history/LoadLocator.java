@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Follows loads through replacements of their tables and partitions (S7). A load belongs to the
@@ -76,6 +77,11 @@ public final class LoadLocator {
             ? 0
             : history.getTransaction(label.getTxnId()).getJournalIndex();
     return findTable(tableId, loadIndex).map(Table::id).orElse(tableId);
+  }
+
+  /** Returns the lineages that a load into {@code tableId} at {@code loadIndex} belongs to. */
+  LongStream streamLineageIds(long tableId, long loadIndex) {
+    return listMemberships(tableId, loadIndex).stream().mapToLong(Membership::lineageId);
   }
 
   LoadPresence getPresence(TransactionStatus load, Table table) {

@@ -6,11 +6,13 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.LabelRelease;
 import io.yardmaster.metadata.proto.LabelStatus;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -54,7 +56,11 @@ record LabelReplay(MetadataDelta delta) {
             : TableEvents.newBuilder();
     putEvents(
         delta.catalog.getTable(tableId),
-        events.clearLoaderTxnId().setReplaceIndex(delta.journalIndex).build());
+        events
+            .setIrreversibleRemovalIndex(getLastRemovalIndex(events))
+            .clearLoaderTxnId()
+            .setReplaceIndex(delta.journalIndex)
+            .build());
   }
 
   void recordTruncation(Command.Truncate command) {
@@ -74,20 +80,51 @@ record LabelReplay(MetadataDelta delta) {
     }
   }
 
-  /** A recovered partition may hold rows from before the table's last truncation. */
+  /** Reduces the table's removals to those whose partitions are still missing. */
   void recordRecovery(long tableId, long dropIndex) {
-    Table table = delta.catalog.getTable(tableId);
-    TableEvents events = table.events();
-    if (dropIndex <= events.getTruncateIndex()
-        && delta.toImage().supports(Feature.LABEL_LINEAGES)) {
-      putEvents(
-          table,
-          events.toBuilder()
-              .clearTruncateIndex()
-              .setPartitionRemovalIndex(
-                  Math.max(events.getPartitionRemovalIndex(), events.getTruncateIndex()))
-              .build());
+    if (!delta.toImage().supports(Feature.LABEL_LINEAGES)) {
+      return;
     }
+    Table table = delta.catalog.getTable(tableId);
+    TableEvents.Builder events = table.events().toBuilder();
+    if (dropIndex <= events.getTruncateIndex()) {
+      // The recovered partition may hold rows from before the last truncation.
+      events.setPartitionRemovalIndex(getLastRemovalIndex(events)).clearTruncateIndex();
+    }
+    long remainingIndex = events.getIrreversibleRemovalIndex();
+    for (RecycledObject object : delta.catalog.recycleBin().values()) {
+      Partition partition = delta.partitions.get(object.getId());
+      if (partition != null && partition.tableId() == tableId && hasCommit(partition)) {
+        remainingIndex = Math.max(remainingIndex, object.getDropIndex());
+      }
+    }
+    putEvents(
+        table,
+        events
+            .setPartitionRemovalIndex(Math.min(events.getPartitionRemovalIndex(), remainingIndex))
+            .build());
+  }
+
+  /** Call it before {@code partition} leaves the recycle bin, if it is there. */
+  void recordPurge(Partition partition) {
+    Table table = delta.catalog.tables().get(partition.tableId());
+    RecycledObject recycled = delta.catalog.recycleBin().get(partition.id());
+    long dropIndex = recycled == null ? delta.journalIndex : recycled.getDropIndex();
+    if (delta.toImage().supports(Feature.LABEL_LINEAGES)
+        && table != null
+        && hasCommit(partition)
+        && !partition.definition().hasStaging()
+        && dropIndex > table.events().getIrreversibleRemovalIndex()) {
+      putEvents(table, table.events().toBuilder().setIrreversibleRemovalIndex(dropIndex).build());
+    }
+  }
+
+  private static boolean hasCommit(Partition partition) {
+    return partition.committedVersion() > Partition.INITIAL_VERSION;
+  }
+
+  private static long getLastRemovalIndex(TableEvents.Builder events) {
+    return Math.max(events.getPartitionRemovalIndex(), events.getTruncateIndex());
   }
 
   void recordOverwrite(Command.ReplacePartitions command) {
@@ -130,8 +167,7 @@ record LabelReplay(MetadataDelta delta) {
         label.getTxnId(),
         label.getState());
     require(
-        label.getState() == TransactionState.ABORTED
-            || !delta.history.keepsTable(release, label.getTableId()),
+        label.getState() == TransactionState.ABORTED || !delta.history.keepsLabel(release, label),
         ErrorCode.INVALID_ARGUMENT,
         "Cannot release label=%s: its table may still be used or recovered. Add FORCE to let a retry load its rows a second time",
         label.getLabel());

@@ -273,6 +273,7 @@ record RecycleReplay(MetadataDelta delta) {
           listPartitionIds(getTable(id))
               .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
       case PARTITION, UNRECOGNIZED -> {
+        new LabelReplay(delta).recordPurge(delta.getPartition(id));
         TabletLayout layout = delta.getPartition(id).layout();
         delta.partitions = delta.partitions.minus(id);
         delta.removeDivergedReplicas(diverged -> diverged.getPartitionId() == id);

@@ -148,23 +148,6 @@ class LabelInheritanceTest extends ReplayTestBase {
   }
 
   @Test
-  void recoveryEndsTheCertaintyOfTruncation() {
-    raiseFeatureLevel(3);
-    TransactionStatus load = loadTable("events");
-    truncateTable("events");
-    execute(
-        Command.newBuilder()
-            .setRecover(
-                Command.Recover.newBuilder()
-                    .setKind(RecycledObject.Kind.PARTITION)
-                    .setParentId(tableId)
-                    .setName("p10")));
-    rebuildTable("staging");
-
-    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
-  }
-
-  @Test
   void truncationOfReplacedTableKeepsOverwrittenLoadOfStagingTable() {
     raiseFeatureLevel(3);
     createTable("staging");
@@ -174,6 +157,92 @@ class LabelInheritanceTest extends ReplayTestBase {
     swapTables("events", "staging");
 
     assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+  }
+
+  @Test
+  void recoveryOfAllPartitionsUndoesTruncation() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    truncateTable("events");
+
+    recoverPartition("p10");
+    rebuildTable("staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialRecoveryEndsTheCertaintyOfTruncation(boolean purgesOtherPartition) {
+    raiseFeatureLevel(3);
+    Command.Builder addition = Command.newBuilder();
+    addition.getAddPartitionsBuilder().setTableId(tableId).addPartitions(defineLessThan(90));
+    long recoveredId = execute(addition, 1).getPartitionIds(0);
+    apply(
+        JournalRecord.newBuilder()
+            .setReplicasCreated(ReplicasCreated.newBuilder().addPartitionIds(recoveredId)));
+    commit(newCommit(image.getPartition(recoveredId), "other", 1, 2, 3));
+    TransactionStatus load = loadTable("events");
+    truncateTable("events");
+    if (purgesOtherPartition) {
+      long partitionId = load.getPartitions(0).getPartitionId();
+      apply(JournalRecord.newBuilder().setPurge(image.catalog().recycleBin().get(partitionId)));
+    }
+
+    recoverPartition("p90");
+    rebuildTable("staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @Test
+  void recoveryKeepsTruncationOfPredecessor() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    truncateTable("events");
+    rebuildTable("staging");
+    commit(
+        newCommit(
+            image.getPartition(getTable("events").getPartition("p10").id()), "other", 1, 2, 3));
+    truncateTable("events");
+
+    recoverPartition("p10");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @Test
+  void labelOfDroppedLineageStaysReleasedAfterLevelIsRaised() {
+    createTable("archive");
+    createTable("first");
+    swapTables("archive", "first");
+    createTable("second");
+    swapTables("archive", "second");
+    swapTables("events", "second");
+    loadTable("events");
+    for (String name : List.of("events", "first", "second")) {
+      execute(
+          Command.newBuilder()
+              .setDropTable(
+                  Command.DropTable.newBuilder().setTableId(getTable(name).id()).setForce(true)));
+    }
+    execute(
+        Command.newBuilder()
+            .setReleaseLabels(Command.ReleaseLabels.newBuilder().setDatabase("freight")));
+    assertThat(getHistory(image).findLabel(databaseId, "batch")).isEmpty();
+
+    raiseFeatureLevel(3);
+
+    assertThat(getHistory(image).findLabel(databaseId, "batch")).isEmpty();
+  }
+
+  private void recoverPartition(String name) {
+    Command.Recover.Builder recovery =
+        Command.Recover.newBuilder()
+            .setKind(RecycledObject.Kind.PARTITION)
+            .setParentId(getTable("events").id())
+            .setName(name);
+    assertThat(execute(Command.newBuilder().setRecover(recovery)).getErrorMessage()).isEmpty();
   }
 
   private void overwritePartition(String tableName) {

@@ -18,6 +18,7 @@ import io.yardmaster.ingest.LoadService;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -153,8 +154,11 @@ public final class InsertStatements {
             : 0;
     long tableId = createLoadedTable(command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
-      Table table = context.getCluster().metadata().getImage().catalog().getTable(tableId);
-      LoadRequest request = SqlLoads.createRequest(table, context).build();
+      MetadataImage image = context.getCluster().metadata().getImage();
+      LoadRequest request =
+          SqlLoads.createRequest(image.catalog().getTable(tableId), context)
+              .setSourceImage(image)
+              .build();
       return loadQueryResult(
           request, queries.planStoredQuery(context, statement.query(), request.columns()));
     } catch (RuntimeException e) {

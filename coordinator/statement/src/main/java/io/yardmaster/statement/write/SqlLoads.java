@@ -26,6 +26,7 @@ final class SqlLoads {
 
   static LoadRequest.Builder createRequest(Table table, StatementContext context) {
     return LoadRequest.builder(table, context.getIdentity().user())
+        .setSourceImage(context.getImage())
         .setTimeZone(context.getVariables().getTimeZone())
         .setTimeout(context.getRemainingTime());
   }

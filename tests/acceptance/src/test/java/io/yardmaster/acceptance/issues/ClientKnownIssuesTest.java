@@ -30,21 +30,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-23: a row whose delete marker is outside json_root is stored",
-      withExceptions = KnownIssueError.class)
-  void appliesOrRejectsDeleteMarkerOutsideJsonRoot() {
-    database.loadRows("t", "1,booked");
-    database.sendLoad(
-        "t",
-        "{\"data\": {\"k\": 1}, \"__DORIS_DELETE_SIGN__\": 1}",
-        "format:json",
-        "json_root:$.data");
-
-    assertOnlyRows("SELECT * FROM t", "1|booked");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "RE8: LOCK TABLES ... READ LOCAL, which dumps send, stops no load",
       withExceptions = KnownIssueError.class)
   void keepsRowsOfLockedTable() throws SQLException {

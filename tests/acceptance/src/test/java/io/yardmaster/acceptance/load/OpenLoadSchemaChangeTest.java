@@ -144,6 +144,23 @@ class OpenLoadSchemaChangeTest {
     assertRows(database.sendLoad("t", OLD_ROW, "format:json"), "[1, NULL]", "[2, 2]", "[3, 3]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsRetryablyIfKeyNamedDroppedColumnTemporarily(boolean restoresName) throws IOException {
+    createTable("v INT");
+
+    assertRetryable(
+        database.sendLoadInParts(
+            "t",
+            List.of(OLD_ROW, OLD_ROW, ""),
+            List.of(
+                toStatements("RENAME COLUMN v weight", "ADD COLUMN v INT"),
+                restoresName
+                    ? toStatements("DROP COLUMN v", "RENAME COLUMN weight v")
+                    : toStatements("DROP COLUMN v")),
+            "format:json"));
+  }
+
   private JsonNode sendLoad(String head, String tail, String... changes) throws IOException {
     createTable("v INT");
     return database.sendLoadInTwoParts(
