@@ -7,9 +7,7 @@
 **Cause.** Since the fix of RB5, comparisons, MIN and MAX read the rounded form of the column, and arithmetic, SUM, AVG and percentiles the
 unrounded form.
 
-**Fix.** That part of the fix is undone: a view, CTE, derived table or subquery exposes only the rounded form. The guard digits still reach
-the column that stores a statement's own select list, also through UNION ALL.
+**Fix.** That part of the fix was undone at first. With the second fix of [RB5](rb5.md), MIN, MAX and comparisons read the guard digits
+too, also inside one query.
 
-**Cost.** RB5 is open again. Inside one query, `median(a / b)` and `avg(a / b)` still read the unrounded quotient, and `max(a / b)` the rounded.
-
-**Test.** `quotients.test`, whose expected values for inner queries are now the rounded ones. It was not seen failing; the tester's script showed the bug.
+**Test.** `quotients.test`. It was not seen failing; the tester's script showed the bug.

@@ -184,11 +184,10 @@ final class AggregationBinder {
     Algebra algebra = context.getAlgebra();
     Set<Integer> set = groupingSets.get(setIndex);
     List<Expr> allKeys = keys.getExpressions();
-    RelNode aggregate =
-        algebra.createAggregate(
-            block.getNode(),
-            set.stream().sorted().map(allKeys::get).toList(),
-            List.copyOf(aggregateColumns.keySet()));
+    List<Expr> setKeys = set.stream().sorted().map(allKeys::get).toList();
+    List<AggregateExpression> aggregates = new ArrayList<>(aggregateColumns.keySet());
+    aggregates.addAll(QueryBlock.aggregateGuardDigits(setKeys));
+    RelNode aggregate = algebra.createAggregate(block.getNode(), setKeys, aggregates);
     if (groupingSets.size() == 1) {
       return aggregate;
     }
@@ -199,6 +198,15 @@ final class AggregationBinder {
       }
     }
     columns.add(allKeys.size(), createConstant((long) setIndex));
+    int guardColumnIndex = firstAggregateColumn + aggregateColumns.size();
+    for (int index = 0; index < allKeys.size(); index++) {
+      for (AggregateExpression guard : QueryBlock.aggregateGuardDigits(List.of(allKeys.get(index)))) {
+        if (!set.contains(index)) {
+          columns.add(guardColumnIndex, new Constant(guard.getType(), null));
+        }
+        guardColumnIndex++;
+      }
+    }
     return algebra.createProjection(aggregate, columns);
   }
 }

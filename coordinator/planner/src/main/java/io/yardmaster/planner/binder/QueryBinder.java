@@ -1,5 +1,7 @@
 package io.yardmaster.planner.binder;
 
+import io.yardmaster.planner.plan.AggregateCall;
+import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
@@ -38,23 +40,10 @@ final class QueryBinder {
   }
 
   /**
-   * Binds a view, common table, derived table or subquery. Its quotients are rounded to their
-   * types, so that every use of a column sees the same value.
-   */
-  Relation bindQuery(Query query, Scope outerScope) {
-    Relation relation = bindWithGuardDigits(query, outerScope);
-    return new Relation(
-        relation.node(),
-        relation.fields().stream()
-            .map(field -> field.mapValue(Quotients::selectRoundedForm))
-            .toList());
-  }
-
-  /**
    * Returns a relation with one column for each field, then one for the guard digits of each
    * quotient.
    */
-  Relation bindWithGuardDigits(Query query, Scope outerScope) {
+  Relation bindQuery(Query query, Scope outerScope) {
     return context
         .getLimits()
         .bindNestedQuery(() -> bindBody(query, addCommonTables(outerScope, query.namedQueries())));
@@ -77,7 +66,7 @@ final class QueryBinder {
         switch (query.body()) {
           case QueryBody.Select select -> new TableBinder(context, scope).bindFrom(select.from());
           case QueryBody.SetOperation operation -> bindSetOperation(operation, scope);
-          case Query nested -> bindWithGuardDigits(nested, scope);
+          case Query nested -> bindQuery(nested, scope);
         };
     return new SelectBinder(new QueryBlock(context, scope, input))
         .bindSelect(query.body() instanceof QueryBody.Select select ? select : SELECT_ALL, query);
@@ -86,22 +75,22 @@ final class QueryBinder {
   private Relation bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
     List<Relation> operands =
         operation.operands().stream()
-            .map(body -> bindWithGuardDigits(new Query(body), scope))
+            .map(body -> bindQuery(new Query(body), scope))
             .toList();
     List<Field> commonFields = findCommonFields(operands, operation.operator());
-    boolean comparesRows = operation.operator() != QueryBody.SetOperator.UNION || !operation.all();
-    List<Field> fields = comparesRows ? commonFields : addGuardDigits(commonFields, operands);
+    List<Field> fields = addGuardDigits(commonFields, operands);
+    int keyCount = fields.size();
     List<RelNode> inputs =
         operands.stream().map(operand -> coerceColumns(operand, fields)).toList();
     if (operation.operator() == QueryBody.SetOperator.UNION) {
       RelNode union = algebra.createUnionAll(inputs);
-      return new Relation(operation.all() ? union : removeDuplicates(union), fields);
+      return new Relation(operation.all() ? union : removeDuplicates(union, keyCount), fields);
     }
     // Numbering the copies of a row turns the multiset operation into one on sets.
     UnaryOperator<RelNode> distinguishCopies =
         input ->
             operation.all()
-                ? algebra.appendRowNumber(input, Algebra.getColumns(input), List.of())
+                ? algebra.appendRowNumber(input, Algebra.getColumns(input).subList(0, keyCount), List.of())
                 : input;
     JoinRelType type =
         operation.operator() == QueryBody.SetOperator.INTERSECT
@@ -109,7 +98,9 @@ final class QueryBinder {
             : JoinRelType.ANTI;
     RelNode result = distinguishCopies.apply(inputs.getFirst());
     List<Expr> conjuncts =
-        Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result));
+        new ArrayList<>(Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result)));
+    // Guard digits do not distinguish rows.
+    conjuncts.subList(keyCount, Algebra.getWidth(inputs.getFirst())).clear();
     List<RelNode> rightInputs = inputs.subList(1, inputs.size());
     if (operation.all() && type == JoinRelType.ANTI) {
       // Numbered separately, each operand would remove the same copies.
@@ -117,10 +108,10 @@ final class QueryBinder {
     }
     for (RelNode input : rightInputs) {
       context.getLimits().countJoin();
-      RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input);
+      RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input, keyCount);
       result = algebra.createJoin(type, result, right, conjuncts);
     }
-    return new Relation(operation.all() ? result : removeDuplicates(result), fields);
+    return new Relation(operation.all() ? result : removeDuplicates(result, keyCount), fields);
   }
 
   private static List<Field> findCommonFields(
@@ -175,7 +166,15 @@ final class QueryBinder {
     return algebra.createProjection(operand.node(), columns);
   }
 
-  private RelNode removeDuplicates(RelNode node) {
-    return algebra.createAggregate(node, Algebra.getColumns(node), List.of());
+  /** The columns from {@code keyCount} on are guard digits, of which a row keeps the least. */
+  private RelNode removeDuplicates(RelNode node, int keyCount) {
+    List<Expr> columns = Algebra.getColumns(node);
+    return algebra.createAggregate(
+        node,
+        columns.subList(0, keyCount),
+        columns.stream()
+            .skip(keyCount)
+            .map(column -> new AggregateExpression(AggregateCall.Kind.MIN, column))
+            .toList());
   }
 }

@@ -1,5 +1,7 @@
 package io.yardmaster.planner.binder;
 
+import io.yardmaster.planner.plan.AggregateCall;
+import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -139,7 +141,18 @@ final class QueryBlock {
     boundExpressions.put(expression, value);
   }
 
-  /** Continues with {@code grouped}, whose leading columns are the values of {@code keys}. */
+  /** Returns, for each quotient among {@code keys}, the least unrounded value of a group. */
+  static List<AggregateExpression> aggregateGuardDigits(List<Expr> keys) {
+    return keys.stream()
+        .filter(key -> Quotients.hasGuardDigits(key) && Expressions.hasColumns(key))
+        .map(key -> new AggregateExpression(AggregateCall.Kind.MIN, Quotients.getUnrounded(key)))
+        .toList();
+  }
+
+  /**
+   * Continues with {@code grouped}, whose leading columns are the values of {@code keys}, and whose
+   * last are those of {@link #aggregateGuardDigits}.
+   */
   void applyGrouping(RelNode grouped, List<Expr> keys) {
     node = grouped;
     resetDomainSource();
@@ -153,12 +166,18 @@ final class QueryBlock {
                 ? columns.get(keys.indexOf(value))
                 : markUngrouped(value));
     groupKeyColumns.clear();
+    int guardColumnIndex = columns.size() - aggregateGuardDigits(keys).size();
     for (int index = 0; index < keys.size(); index++) {
       if (Expressions.hasColumns(keys.get(index))) {
         Expr key = markUngrouped(keys.get(index));
-        Expr unrounded = Quotients.getUnrounded(key); // How arithmetic refers to a quotient.
-        groupKeyColumns.put(unrounded, Coercions.coerce(columns.get(index), unrounded.type()));
-        groupKeyColumns.put(key, columns.get(index));
+        Expr value = columns.get(index);
+        if (Quotients.hasGuardDigits(key)) {
+          Expr unrounded = columns.get(guardColumnIndex++);
+          groupKeyColumns.put(Quotients.getUnrounded(key), unrounded);
+          groupKeyColumns.put(Quotients.selectRoundedForm(key), value);
+          value = Quotients.combineForms(unrounded, value);
+        }
+        groupKeyColumns.put(key, value);
       }
     }
     Set<Expr> keySet = Set.copyOf(keys);

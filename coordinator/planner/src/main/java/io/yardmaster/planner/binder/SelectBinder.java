@@ -67,7 +67,7 @@ final class SelectBinder {
     }
     if (select.distinct()) {
       List<Expr> keys = values.stream().map(Coercions::ensureType).distinct().toList();
-      block.applyGrouping(algebra.createAggregate(block.getNode(), keys, List.of()), keys);
+      block.applyGrouping(algebra.createAggregate(block.getNode(), keys, QueryBlock.aggregateGuardDigits(keys)), keys);
       values = values.stream().map(this::resolveAfterDistinct).toList();
       sortKeys =
           sortKeys.stream().map(key -> key.mapExpression(this::resolveAfterDistinct)).toList();

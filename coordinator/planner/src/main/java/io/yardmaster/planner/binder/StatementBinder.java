@@ -40,7 +40,7 @@ public final class StatementBinder {
 
   /** {@code storedTypes} are the types of the columns that will store the result, if any do. */
   public BoundQuery bindQuery(Query query, List<DataType> storedTypes) {
-    Relation result = new QueryBinder(context).bindWithGuardDigits(query, scope);
+    Relation result = new QueryBinder(context).bindQuery(query, scope);
     PlanLimits.checkOperatorCount(result.node());
     List<Expr> values = new ArrayList<>();
     for (Expr value : result.getValues()) {

@@ -121,7 +121,15 @@ public final class AggregateResolver {
     checkArgumentCount(argumentCount, argumentCount);
     return aggregatesUntypedNull
         ? Expressions.UNTYPED_NULL
-        : columnFactory.apply(new AggregateExpression(kind, arguments, false, List.of()));
+        : Quotients.selectInBothForms(
+            arguments.subList(0, 1),
+            values ->
+                columnFactory.apply(
+                    new AggregateExpression(
+                        kind,
+                        Expressions.concatLists(values, arguments.subList(1, argumentCount)),
+                        false,
+                        List.of())));
   }
 
   private Expr resolveSum() {
@@ -132,12 +140,21 @@ public final class AggregateResolver {
   }
 
   private Expr addSum(Expr value) {
-    if (call.distinct() || !Quotients.hasGuardDigits(value)) {
+    if (!Quotients.hasGuardDigits(value)) {
       return addAggregate(Kind.SUM, value);
     }
-    DataType type = Types.createDecimal(Types.MAX_DECIMAL_PRECISION, value.type().getScale());
-    Expr term = Coercions.coerce(Quotients.getUnrounded(value), Quotients.widenType(type));
-    return Quotients.declareType(addAggregate(Kind.SUM, term), type);
+    return Quotients.declareType(addAggregate(Kind.SUM, convertToTerm(value)), getSumType(value));
+  }
+
+  /** Returns a quotient with the guard digits of its sum, and any other {@code value} as is. */
+  private static Expr convertToTerm(Expr value) {
+    return Quotients.hasGuardDigits(value)
+        ? Coercions.coerce(Quotients.getUnrounded(value), Quotients.widenType(getSumType(value)))
+        : value;
+  }
+
+  private static DataType getSumType(Expr value) {
+    return new AggregateExpression(Kind.SUM, value).getType();
   }
 
   /** The sum of BIGINTs, such as timestamps, can overflow although their average cannot. */
@@ -149,7 +166,12 @@ public final class AggregateResolver {
             ? addAggregate(Kind.SUM, value.castTo(Coercions.toDecimal(Types.BIGINT)))
                 .castTo(Types.DOUBLE)
             : addSum(value);
-    return functions.resolveCall("/", sum, addAggregate(Kind.COUNT, value));
+    return functions.resolveCall("/", sum, countTerms(value));
+  }
+
+  /** Sums read the guard digits of a quotient, so these decide which terms are distinct. */
+  private Expr countTerms(Expr value) {
+    return addAggregate(Kind.COUNT, call.distinct() ? convertToTerm(value) : value);
   }
 
   /**
@@ -159,7 +181,7 @@ public final class AggregateResolver {
    */
   private Expr resolveVariance(long lostDegreesOfFreedom) {
     Expr value = getNumber();
-    Expr count = addAggregate(Kind.COUNT, value);
+    Expr count = countTerms(value);
     DataType decimalType = Coercions.toDecimal(value.type());
     Expr squaredDeviations;
     if (call.distinct()

@@ -32,6 +32,12 @@ public final class Coercions {
     if (source.equals(type) || source.equals(UNKNOWN) || SqlTypes.isTime(source)) {
       return convertValue(value, type);
     }
+    if (Quotients.hasGuardDigits(value) && Types.isDecimal(type)) {
+      return Quotients.convertToDecimal(value, type);
+    }
+    if (Quotients.hasGuardDigits(value) && Types.isFloatingPoint(type)) {
+      return Quotients.getUnrounded(value).castTo(type);
+    }
     if (Types.isTemporal(type) && !Types.isTemporal(source) && Expressions.isConstant(value)) {
       return new Expr.Call(CHECKED_CAST, type, List.of(value));
     }

@@ -35,7 +35,8 @@ final class ComparisonResolver {
             ? elements.stream().map(NumericText::convertLiteral).toList()
             : elements;
     List<Expr> arguments = Expressions.concatLists(List.of(operand), converted);
-    if (isExact ? fitCommonType(arguments) : !Types.isString(operand.type())) {
+    if ((isExact ? fitCommonType(arguments) : !Types.isString(operand.type()))
+        && arguments.stream().noneMatch(Quotients::hasGuardDigits)) {
       return resolveComparison("in", arguments);
     }
     Map<DataType, List<Expr>> lists = new LinkedHashMap<>();
@@ -49,7 +50,7 @@ final class ComparisonResolver {
 
   /** {@code function} is the engine's name of a comparison, or "in". */
   Expr resolveComparison(String function, List<Expr> arguments) {
-    List<Expr> operands = convertBooleanText(jsonFunctions.convertForComparison(arguments));
+    List<Expr> operands = convertBooleanText(jsonFunctions.convertForComparison(Quotients.roundForComparison(arguments)));
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
       return compareInCommonType(

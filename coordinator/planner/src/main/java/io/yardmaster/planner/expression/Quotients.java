@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import java.util.function.Function;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.engine.expression.Expr;
@@ -44,7 +45,7 @@ public final class Quotients {
   }
 
   /**
-   * Returns the placeholder for a quotient that an inner query has computed in both forms. A query
+   * Returns the placeholder for a quotient that an operator has computed in both forms. A query
    * then computes only the form that it uses.
    */
   public static Expr combineForms(Expr unrounded, Expr rounded) {
@@ -56,6 +57,66 @@ public final class Quotients {
     return value instanceof Expr.Call call && hasGuardDigits(call) && call.arguments().size() == 2
         ? call.arguments().getLast()
         : value;
+  }
+
+  /** Gives {@code quotient} another DECIMAL type, and keeps its guard digits. */
+  static Expr convertToDecimal(Expr quotient, DataType type) {
+    Expr rounded = selectRoundedForm(quotient);
+    // Unlike the guard digits, a separate rounded form cannot overflow.
+    return !hasGuardDigits(rounded) && rounded.type().getScale() == type.getScale()
+        ? combineForms(getUnrounded(quotient), Coercions.coerce(rounded, type))
+        : declareType(getUnrounded(quotient), type);
+  }
+
+  /** Applies {@code selection}, which returns one of its input values, to each form of them. */
+  static Expr selectInBothForms(List<Expr> values, Function<List<Expr>, Expr> selection) {
+    Expr rounded = selection.apply(values);
+    if (values.stream().noneMatch(Quotients::hasGuardDigits)) {
+      return rounded;
+    }
+    List<Expr> unrounded = values.stream().map(Quotients::getUnrounded).toList();
+    return combineForms(
+        selection.apply(Coercions.coerceAll(unrounded, widenType(rounded.type()))), rounded);
+  }
+
+  /**
+   * Rounds each quotient among the {@code operands} of a comparison to their greatest scale. It
+   * then equals both the value that a client reads and a more precise result, such as its own
+   * average. A floating-point constant does not count, because a client may send what it read as one.
+   */
+  static List<Expr> roundForComparison(List<Expr> operands) {
+    if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
+      return operands;
+    }
+    boolean hasFloatingPointColumn =
+        operands.stream()
+            .anyMatch(value -> Types.isFloatingPoint(value.type()) && !Expressions.isConstant(value));
+    int maxScale =
+        operands.stream()
+            .map(value -> NumericText.convertLiteral(value).type())
+            .filter(Types::isDecimal)
+            .mapToInt(DataType::getScale)
+            .max()
+            .orElseThrow();
+    List<Expr> result = new ArrayList<>();
+    for (Expr value : operands) {
+      if (!hasGuardDigits(value)) {
+        result.add(value);
+      } else if (hasFloatingPointColumn) {
+        result.add(getUnrounded(value).castTo(Types.DOUBLE));
+      } else {
+        int scale = Math.min(maxScale, getUnrounded(value).type().getScale());
+        Expr rounded =
+            scale > value.type().getScale()
+                ? declareType(
+                    getUnrounded(value),
+                    Coercions.createDecimal(Coercions.getIntegerDigits(value.type()), scale))
+                : value;
+        // The cast hides the guard digits, and its operand can still match a group key.
+        result.add(new Expr.Call("cast", rounded.type(), List.of(rounded)));
+      }
+    }
+    return result;
   }
 
   /** Rounds a quotient to the scale of the column that stores it, and not to its own. */

@@ -71,12 +71,11 @@ public final class WindowResolver {
                         convertValue(arguments.getLast(), Types.BOOLEAN),
                         "The second argument of " + name)
                     .equals(Expressions.TRUE);
-        yield addAnalytic(
-            name, value.type(), skipsNulls ? List.of(value, Expressions.TRUE) : List.of(value));
+        yield addValueFunction(name, value, skipsNulls ? List.of(Expressions.TRUE) : List.of());
       }
       case "nth_value" -> {
         Expr value = checkArgumentCount(name, arguments, 2, 2).getFirst();
-        yield addAnalytic(name, value.type(), List.of(value, readCount(name, arguments.get(1), 1)));
+        yield addValueFunction(name, value, List.of(readCount(name, arguments.get(1), 1)));
       }
       case "lag", "lead" -> resolveOffsetFunction(name, checkArgumentCount(name, arguments, 1, 3));
       default ->
@@ -110,10 +109,17 @@ public final class WindowResolver {
             ? convertDefault(arguments.get(2), value.type())
             : Expressions.UNTYPED_NULL;
     DataType type = Coercions.findCommonType(List.of(value.type(), fallback.type()));
-    return addAnalytic(
-        name,
-        type,
-        List.of(Coercions.coerce(value, type), offset, Coercions.coerce(fallback, type)));
+    return Quotients.selectInBothForms(
+        Coercions.coerceAll(List.of(value, fallback), type),
+        forms ->
+            addAnalytic(
+                name, forms.getFirst().type(), List.of(forms.getFirst(), offset, forms.getLast())));
+  }
+
+  private Expr addValueFunction(String name, Expr value, List<Expr> options) {
+    return Quotients.selectInBothForms(
+        List.of(value),
+        forms -> addAnalytic(name, forms.getFirst().type(), Expressions.concatLists(forms, options)));
   }
 
   /**

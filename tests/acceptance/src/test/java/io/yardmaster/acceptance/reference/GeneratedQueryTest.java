@@ -61,7 +61,6 @@ class GeneratedQueryTest {
   }
 
   @Test
-  @ExpectedToFail("RB5: a subquery rounds its decimal quotient")
   void agreesWithDuckDbInSpecialForms() throws SQLException {
     generator = QueryForms::generateStatement;
 

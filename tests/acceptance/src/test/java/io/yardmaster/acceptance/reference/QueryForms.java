@@ -23,6 +23,8 @@ final class QueryForms {
           "SELECT max(v), min(v) FROM (SELECT lag(c0 * 3, 1, '7') OVER (ORDER BY c0) v FROM (@) q) t",
           "SELECT max(v) FROM (SELECT max(v) v FROM (SELECT NULL AS v) n UNION ALL SELECT c0 * 3 FROM (@) q) t",
           "SELECT c0 FROM (@) q WHERE c4 = 'false' OR c0 IN (1,\n--2,\n3)",
+          "SELECT round(max(v) * 700000, 2), round(min(w) * 700000, 2) FROM (SELECT c2 / 700000 v, lag(c2 / 700000) OVER (ORDER BY c2) w FROM (@) q) t",
+          "SELECT round(v * 7000000, 2), count(*) FROM (SELECT c0, c2 / 7 AS v FROM (@) q UNION SELECT 0, 0) t GROUP BY v",
           "SELECT round(v * 700000, 2) FROM (SELECT c2 / 700000 AS v FROM (@) q UNION ALL SELECT 0) t",
           "WITH r AS (@) SELECT a.c0, b.c3, (SELECT count(*) FROM r c WHERE c.c0 < a.c0) FROM r a LEFT JOIN r b ON a.c0 = b.c1",
           """
