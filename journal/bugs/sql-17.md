@@ -8,10 +8,11 @@
 that no outer row has.
 
 **Fix.** The domain is exact. A nondeterministic outer query is computed once ([SQL-4](sql-4.md)), which also ends its refusal with error
-1235. A subquery whose select list or aggregate argument can fail is restricted to the domain. What remains: the subquery's own WHERE clause
-has no order, and a SUM can overflow in a group that no outer row has. The manual says so.
+1235. A subquery whose select list or aggregate argument can fail is restricted to the domain. So is one with a HAVING clause that can fail, or with a SUM that can overflow. The conditions of the subquery's own WHERE clause
+have no order, as in any SQL query, and as the manual says.
 
-**Cost.** A subquery such as `(SELECT sum(a * b) ... WHERE t.k = o.k)` reads its outer query a second time, and so do the semi joins below a
+**Cost.** A subquery such as `(SELECT sum(a * b) ... WHERE t.k = o.k)`, or with a sum of BIGINT, DOUBLE or over 26 digits,
+reads its outer query a second time, and so do the semi joins below a
 domain.
 
 The exact domain made one of 3,000 generated queries so large that it exceeded the memory limit of expressions. So a repeated

@@ -7,9 +7,9 @@
 **Cause.** Since the fix of SQL-4, a shared relation computed the union of its references' columns for the union of their filters.
 
 **Fix.** `SharedRelations` shares the operands of a deterministic column that can fail. Each reference computes the column above its filter.
-This covers the relation's top projection. Still open, and not tested: such a column below a UNION or join inside the relation, one that
-depends on a window function in the same expression, and error 1242 of a scalar subquery column.
+If such a column is above the nondeterministic operators, also below a UNION or join, only those operators are shared.
 
-**Cost.** Such a column is computed once per reference, on the coordinator.
+**Cost.** Such a column is computed once per reference, on the coordinator, and so are the joins above the shared operators. The
+operands of a shared aggregate or window are still computed for the rows of all references, because it runs once.
 
-**Test.** `repeated-relations.test`. It was not seen failing; the tester's script showed the bug.
+**Test.** `repeated-relations.test`. Its cases with a UNION, a join and a window were seen failing; the tester's script showed the first.

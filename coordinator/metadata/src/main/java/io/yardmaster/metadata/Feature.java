@@ -93,6 +93,9 @@ public enum Feature {
   /** A coordinator's own alert in its heartbeats. */
   COORDINATOR_ALERTS(2),
 
+  /** A view with syntax or functions that release 0.1.0 lacks. Replay does not check it. */
+  EXTENDED_VIEW_SYNTAX(2),
+
   /** The checksum of labels in the image, and the image's digest in heartbeats. */
   METADATA_DIGEST(2),
 

@@ -371,16 +371,20 @@ final class ExpressionTreeBuilder extends SqlBaseVisitor<SqlExpression> {
   }
 
   /** As in MySQL, an integer in the ORDER BY of a call is the position of one of its arguments. */
-  private static List<SortItem> resolvePositions(
+  private List<SortItem> resolvePositions(
       String function, List<SortItem> keys, List<SqlExpression> arguments) {
     List<SortItem> resolved = new ArrayList<>();
     for (SortItem key : keys) {
-      if (!(key.expression() instanceof Constant(Long position, _))) {
+      if (!(key.expression() instanceof Constant(Long position, int tokenIndex))) {
         resolved.add(key);
       } else if (position >= 1 && position <= arguments.size()) {
         resolved.add(
             new SortItem(
                 arguments.get(position.intValue() - 1), key.descending(), key.nullsFirst()));
+      } else if (queries.isStored()) {
+        // Earlier versions read it as a constant.
+        queries.addReplacement(tokenIndex, "NULL");
+        resolved.add(key);
       } else {
         throw new YardmasterException(
             ErrorCode.COLUMN_NOT_FOUND,

@@ -7,6 +7,7 @@ import io.yardmaster.admission.RequestControl;
 import io.yardmaster.sql.grammar.SqlParser;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.SqlExpression;
+import java.util.Map;
 import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -41,6 +42,16 @@ public final class SqlTextParser {
   public Query parseStoredQuery(SqlText text) {
     return new SyntaxTreeBuilder(text, /* isStored= */ true)
         .buildQuery(parse(text, SqlParser::standaloneQuery).query());
+  }
+
+  /**
+   * Returns an equivalent for each token of a stored query that a client's text may not contain, by
+   * the token's offset in code points.
+   */
+  public Map<Integer, String> findTokenReplacements(SqlText text) {
+    SyntaxTreeBuilder builder = new SyntaxTreeBuilder(text, /* isStored= */ true);
+    var _ = builder.buildQuery(parse(text, SqlParser::standaloneQuery).query());
+    return builder.getReplacementsByOffset();
   }
 
   public SqlExpression parseExpression(SqlText text) {

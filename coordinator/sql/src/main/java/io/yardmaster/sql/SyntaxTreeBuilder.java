@@ -15,8 +15,10 @@ import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.sql.tree.TableReference;
 import io.yardmaster.sql.tree.TableReference.JoinType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ public final class SyntaxTreeBuilder {
   private final SqlText text;
   private final boolean isStored;
   private final ExpressionTreeBuilder expressions;
+  private final Map<Integer, String> replacementsByOffset = new HashMap<>();
   private int depth;
   private long windowTokenCount;
 
@@ -176,15 +179,34 @@ public final class SyntaxTreeBuilder {
     return context == null ? null : decodeIdentifier(context);
   }
 
+  boolean isStored() {
+    return isStored;
+  }
+
+  /**
+   * Records that a client must write {@code replacement} for the stored token at {@code
+   * tokenIndex}.
+   */
+  void addReplacement(int tokenIndex, String replacement) {
+    replacementsByOffset.put(text.tokens().get(tokenIndex).getStartIndex(), replacement);
+  }
+
+  Map<Integer, String> getReplacementsByOffset() {
+    return replacementsByOffset;
+  }
+
   /** As an alias, the ANTI of {@code a ANTI JOIN b} would leave an inner join. */
   private @Nullable String decodeTableAlias(SqlParser.@Nullable IdentifierContext context) {
-    if (context != null && !isStored && JOIN_KIND.matcher(context.getText()).matches()) {
+    if (context != null && JOIN_KIND.matcher(context.getText()).matches()) {
       int index = context.start.getTokenIndex();
       if (!text.tokens().get(index - 1).getText().equalsIgnoreCase("AS")
           && JOIN_START.matcher(text.tokens().get(index + 1).getText()).matches()) {
-        throw Syntax.createSyntaxError(
-            context.start,
-            "unsupported kind of join; SEMI and ANTI must follow LEFT or RIGHT, and an alias of this name must follow AS");
+        if (!isStored) {
+          throw Syntax.createSyntaxError(
+              context.start,
+              "unsupported kind of join; SEMI and ANTI must follow LEFT or RIGHT, and an alias of this name must follow AS");
+        }
+        addReplacement(index, "`" + context.getText() + "`");
       }
     }
     return decodeAlias(context);

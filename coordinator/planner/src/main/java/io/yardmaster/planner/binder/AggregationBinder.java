@@ -200,7 +200,8 @@ final class AggregationBinder {
     columns.add(allKeys.size(), createConstant((long) setIndex));
     int guardColumnIndex = firstAggregateColumn + aggregateColumns.size();
     for (int index = 0; index < allKeys.size(); index++) {
-      for (AggregateExpression guard : QueryBlock.aggregateGuardDigits(List.of(allKeys.get(index)))) {
+      for (AggregateExpression guard :
+          QueryBlock.aggregateGuardDigits(List.of(allKeys.get(index)))) {
         if (!set.contains(index)) {
           columns.add(guardColumnIndex, new Constant(guard.getType(), null));
         }

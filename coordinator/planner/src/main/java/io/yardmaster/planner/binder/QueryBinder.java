@@ -1,12 +1,12 @@
 package io.yardmaster.planner.binder;
 
-import io.yardmaster.planner.plan.AggregateCall;
-import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Quotients;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.Query;
 import io.yardmaster.sql.tree.QueryBody;
@@ -74,9 +74,7 @@ final class QueryBinder {
 
   private Relation bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
     List<Relation> operands =
-        operation.operands().stream()
-            .map(body -> bindQuery(new Query(body), scope))
-            .toList();
+        operation.operands().stream().map(body -> bindQuery(new Query(body), scope)).toList();
     List<Field> commonFields = findCommonFields(operands, operation.operator());
     List<Field> fields = addGuardDigits(commonFields, operands);
     int keyCount = fields.size();
@@ -90,7 +88,8 @@ final class QueryBinder {
     UnaryOperator<RelNode> distinguishCopies =
         input ->
             operation.all()
-                ? algebra.appendRowNumber(input, Algebra.getColumns(input).subList(0, keyCount), List.of())
+                ? algebra.appendRowNumber(
+                    input, Algebra.getColumns(input).subList(0, keyCount), List.of())
                 : input;
     JoinRelType type =
         operation.operator() == QueryBody.SetOperator.INTERSECT
@@ -98,7 +97,8 @@ final class QueryBinder {
             : JoinRelType.ANTI;
     RelNode result = distinguishCopies.apply(inputs.getFirst());
     List<Expr> conjuncts =
-        new ArrayList<>(Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result)));
+        new ArrayList<>(
+            Algebra.matchLeadingColumns(Algebra.getColumns(result), Algebra.getWidth(result)));
     // Guard digits do not distinguish rows.
     conjuncts.subList(keyCount, Algebra.getWidth(inputs.getFirst())).clear();
     List<RelNode> rightInputs = inputs.subList(1, inputs.size());
@@ -108,7 +108,8 @@ final class QueryBinder {
     }
     for (RelNode input : rightInputs) {
       context.getLimits().countJoin();
-      RelNode right = operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input, keyCount);
+      RelNode right =
+          operation.all() ? distinguishCopies.apply(input) : removeDuplicates(input, keyCount);
       result = algebra.createJoin(type, result, right, conjuncts);
     }
     return new Relation(operation.all() ? result : removeDuplicates(result, keyCount), fields);

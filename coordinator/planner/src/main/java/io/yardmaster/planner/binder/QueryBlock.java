@@ -1,17 +1,16 @@
 package io.yardmaster.planner.binder;
 
-import io.yardmaster.planner.plan.AggregateCall;
-import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.algebra.Algebra;
-import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.expression.OuterColumns;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.WindowExpression;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.subquery.Decorrelator;
 import io.yardmaster.sql.Syntax;
 import io.yardmaster.sql.tree.SqlExpression;
@@ -96,8 +95,7 @@ final class QueryBlock {
 
   @Nullable Field findField(List<String> name) {
     context.getLimits().countNameLookup(fields.size());
-    Field field =
-        Field.findField(fields, name, getQualifierEquality(name.subList(0, name.size() - 1)));
+    Field field = Field.findField(fields, name, getQualifierEquality(name));
     if (field != null) {
       referencedFields.add(field);
     }
@@ -105,13 +103,19 @@ final class QueryBlock {
   }
 
   /**
-   * Table names differ by case, so {@code qualifier} ignores it only if no visible table has its
-   * spelling.
+   * Table names differ by case, so the qualifier of {@code name} ignores it only if no visible
+   * table of its spelling has the column.
    */
-  BiPredicate<String, String> getQualifierEquality(List<String> qualifier) {
-    for (QueryBlock block = this; block != null; block = block.scope.outerBlock()) {
+  private BiPredicate<String, String> getQualifierEquality(List<String> name) {
+    List<String> qualifier = name.subList(0, name.size() - 1);
+    for (QueryBlock block = this;
+        block != null && !qualifier.isEmpty();
+        block = block.scope.outerBlock()) {
       if (block.fields.stream()
-          .anyMatch(field -> field.matchesQualifier(qualifier, String::equals))) {
+          .anyMatch(
+              field ->
+                  field.name().equalsIgnoreCase(name.getLast())
+                      && field.matchesQualifier(qualifier, String::equals))) {
         return String::equals;
       }
       context.getLimits().countNameLookup(block.fields.size());

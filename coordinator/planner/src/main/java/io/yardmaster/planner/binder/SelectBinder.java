@@ -67,7 +67,9 @@ final class SelectBinder {
     }
     if (select.distinct()) {
       List<Expr> keys = values.stream().map(Coercions::ensureType).distinct().toList();
-      block.applyGrouping(algebra.createAggregate(block.getNode(), keys, QueryBlock.aggregateGuardDigits(keys)), keys);
+      block.applyGrouping(
+          algebra.createAggregate(block.getNode(), keys, QueryBlock.aggregateGuardDigits(keys)),
+          keys);
       values = values.stream().map(this::resolveAfterDistinct).toList();
       sortKeys =
           sortKeys.stream().map(key -> key.mapExpression(this::resolveAfterDistinct)).toList();

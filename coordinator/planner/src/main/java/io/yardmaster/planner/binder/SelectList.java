@@ -45,7 +45,11 @@ record SelectList(List<SelectList.Item> items) {
 
   private static List<Item> expandStar(List<String> qualifier, QueryBlock block) {
     List<Item> items = new ArrayList<>();
-    BiPredicate<String, String> areEqual = block.getQualifierEquality(qualifier);
+    BiPredicate<String, String> areEqual =
+        block.getFields().stream()
+                .anyMatch(field -> field.matchesQualifier(qualifier, String::equals))
+            ? String::equals
+            : String::equalsIgnoreCase;
     for (Field field : block.getFields()) {
       if (field.matchesQualifier(qualifier, areEqual)
           && field.visibility() != Field.Visibility.NOT_IN_STAR) {

@@ -50,7 +50,9 @@ final class ComparisonResolver {
 
   /** {@code function} is the engine's name of a comparison, or "in". */
   Expr resolveComparison(String function, List<Expr> arguments) {
-    List<Expr> operands = convertBooleanText(jsonFunctions.convertForComparison(Quotients.roundForComparison(arguments)));
+    List<Expr> operands =
+        convertBooleanText(
+            jsonFunctions.convertForComparison(Quotients.roundForComparison(arguments)));
     if (!NumericText.areExactOrText(operands)
         || findExactType(operands).equals(Coercions.UNKNOWN)) {
       return compareInCommonType(

@@ -71,7 +71,8 @@ final class NumericText {
   }
 
   private static Expr convertToDouble(Expr value, FunctionResolver functions) {
-    return functions.resolveCall("check integer digits", convertValue(Quotients.getUnrounded(value), Types.DOUBLE), value);
+    return functions.resolveCall(
+        "check integer digits", convertValue(Quotients.getUnrounded(value), Types.DOUBLE), value);
   }
 
   static boolean hasText(List<Expr> values) {

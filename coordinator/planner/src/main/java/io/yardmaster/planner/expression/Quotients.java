@@ -1,6 +1,5 @@
 package io.yardmaster.planner.expression;
 
-import java.util.function.Function;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.engine.expression.Expr;
@@ -12,6 +11,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The guard digits of decimal quotients. As in MySQL, a quotient's type has only four more fraction
@@ -82,7 +82,8 @@ public final class Quotients {
   /**
    * Rounds each quotient among the {@code operands} of a comparison to their greatest scale. It
    * then equals both the value that a client reads and a more precise result, such as its own
-   * average. A floating-point constant does not count, because a client may send what it read as one.
+   * average. A floating-point constant does not count, because a client may send what it read as
+   * one.
    */
   static List<Expr> roundForComparison(List<Expr> operands) {
     if (operands.stream().noneMatch(Quotients::hasGuardDigits)) {
@@ -90,7 +91,8 @@ public final class Quotients {
     }
     boolean hasFloatingPointColumn =
         operands.stream()
-            .anyMatch(value -> Types.isFloatingPoint(value.type()) && !Expressions.isConstant(value));
+            .anyMatch(
+                value -> Types.isFloatingPoint(value.type()) && !Expressions.isConstant(value));
     int maxScale =
         operands.stream()
             .map(value -> NumericText.convertLiteral(value).type())

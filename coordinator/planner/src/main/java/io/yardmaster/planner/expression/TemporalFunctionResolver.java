@@ -100,7 +100,10 @@ final class TemporalFunctionResolver {
       case "unix_timestamp" -> resolveZoneOrFormat(checkArgumentCount(name, arguments, 2, 2));
       case "signed unix time" -> resolveUnixTime(checkArgumentCount(name, arguments, 1, 2));
       case "unix seconds" -> OverloadResolver.resolveCall("unix_timestamp", arguments);
-      case "from_unixtime" -> resolveFromUnixTime(getOnlyArgument(name, arguments));
+      case "from_unixtime" ->
+          resolveFromUnixTime(getOnlyArgument(name, arguments), "valid unix time");
+      case "from signed unix time" ->
+          resolveFromUnixTime(getOnlyArgument(name, arguments), "valid signed unix time");
       case "date_format" ->
           OverloadResolver.resolveCall(
               name,
@@ -201,11 +204,11 @@ final class TemporalFunctionResolver {
     return new Expr.Call(shift.function(), shift.type(), List.of(moment, amount, unit));
   }
 
-  private Expr resolveFromUnixTime(Expr value) {
+  private Expr resolveFromUnixTime(Expr value, String rangeFunction) {
     Expr seconds =
         Coercions.isExact(value.type()) ? value : convertValue(value, Coercions.WIDE_DECIMAL);
     Expr zone = functions.resolveCall("session_time_zone");
-    Expr validSeconds = functions.resolveCall("valid unix time", seconds, zone);
+    Expr validSeconds = functions.resolveCall(rangeFunction, seconds, zone);
     return declareFractionDigits(
         OverloadResolver.resolveCall("from_unixtime", List.of(validSeconds, zone)),
         getFractionDigits(value));

@@ -119,7 +119,8 @@ public final class WindowResolver {
   private Expr addValueFunction(String name, Expr value, List<Expr> options) {
     return Quotients.selectInBothForms(
         List.of(value),
-        forms -> addAnalytic(name, forms.getFirst().type(), Expressions.concatLists(forms, options)));
+        forms ->
+            addAnalytic(name, forms.getFirst().type(), Expressions.concatLists(forms, options)));
   }
 
   /**

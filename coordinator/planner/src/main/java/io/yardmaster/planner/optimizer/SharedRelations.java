@@ -5,6 +5,7 @@ import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.EngineOperators;
+import io.yardmaster.planner.algebra.ExplodeNode;
 import io.yardmaster.planner.algebra.SharedNode;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.subquery.DeterminismAnalyzer;
@@ -23,7 +24,10 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.Union;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
@@ -47,6 +51,7 @@ final class SharedRelations {
   private final UnaryOperator<RelNode> preparation;
   private final IdentityHashMap<RelNode, List<RelNode>> parents = new IdentityHashMap<>();
   private final IdentityHashMap<RelNode, RelNode> replacements = new IdentityHashMap<>();
+  private final IdentityHashMap<RelNode, RelNode> sharedOperators = new IdentityHashMap<>();
 
   /** By id. A relation refers only to those before it. */
   private final List<Relation> relations = new ArrayList<>();
@@ -130,10 +135,52 @@ final class SharedRelations {
     replacement = inputs.equals(node.getInputs()) ? node : node.copy(node.getTraitSet(), inputs);
     Optional<String> cause = findCause(replacement, parents.getOrDefault(node, List.of()));
     if (cause.isPresent()) {
-      replacement = shareBelowFallibleColumns(preparation.apply(replacement), cause.get());
+      replacement = shareOperator(replacement, cause.get());
     }
     replacements.put(node, replacement);
     return replacement;
+  }
+
+  /**
+   * Returns an equivalent of {@code node} that has the same rows in every evaluation. Operators
+   * above the nondeterministic ones stay unshared if a column of theirs can fail, so that each
+   * reference applies its own filter first.
+   */
+  private RelNode shareOperator(RelNode node, String cause) {
+    RelNode shared = sharedOperators.get(node);
+    if (shared != null) {
+      return shared;
+    }
+    if (hasFallibleColumn(node) && !hasManyCopies(node)) {
+      List<RelNode> inputs = new ArrayList<>();
+      for (RelNode input : node.getInputs()) {
+        List<Integer> columns = ImmutableBitSet.range(Algebra.getWidth(input)).asList();
+        inputs.add(
+            DeterminismAnalyzer.findNondeterminism(algebra.getConverter(), input, columns)
+                .map(inputCause -> shareOperator(input, inputCause))
+                .orElse(input));
+      }
+      shared = node.copy(node.getTraitSet(), inputs);
+    } else {
+      shared = shareBelowFallibleColumns(preparation.apply(node), cause);
+    }
+    sharedOperators.put(node, shared);
+    return shared;
+  }
+
+  /** Searches only the operators whose rows depend on nothing but the rows of their inputs. */
+  private static boolean hasFallibleColumn(RelNode node) {
+    boolean isDeterministic =
+        switch (node) {
+          case Project project -> !project.containsOver();
+          case Sort sort -> !Algebra.limitsRows(sort);
+          case Filter _, Join _, Union _, ExplodeNode _ -> true;
+          default -> false;
+        };
+    return isDeterministic
+        && ((node instanceof Project project
+                && project.getProjects().stream().anyMatch(EngineOperators::canFail))
+            || node.getInputs().stream().anyMatch(SharedRelations::hasFallibleColumn));
   }
 
   /**

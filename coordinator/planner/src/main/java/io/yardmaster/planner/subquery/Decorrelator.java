@@ -8,7 +8,10 @@ import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.algebra.ExpressionConverter;
+import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.plan.AggregateCall;
+import io.yardmaster.protocol.DataType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * give wrong plans (journal/subquery-decorrelation.md).
  */
 public final class Decorrelator {
+  /** The sum of 10^12 values of this many digits fits 38 digits. */
+  private static final int MAX_SAFE_SUM_PRECISION = 26;
+
   private final Algebra algebra;
   private final ExpressionConverter converter;
   private final RelNode outer;
@@ -165,7 +171,8 @@ public final class Decorrelator {
 
   private @Nullable PulledUp pullUpFromFilter(Filter filter) {
     PulledUp input = pullUp(filter.getInput());
-    if (input == null) {
+    if (input == null
+        || (!input.predicates().isEmpty() && EngineOperators.canFail(filter.getCondition()))) {
       return null;
     }
     List<Expr> correlated = new ArrayList<>(input.predicates());
@@ -195,7 +202,9 @@ public final class Decorrelator {
 
   /** Groups by the inner value of each equality too, so that the equality selects whole groups. */
   private @Nullable PulledUp pullUpThroughAggregate(Aggregate aggregate) {
-    PulledUp input = pullUp(aggregate.getInput());
+    // A sum could overflow in a group that no outer row selects.
+    boolean canFail = Algebra.getAggregates(aggregate).stream().anyMatch(Decorrelator::canOverflow);
+    PulledUp input = canFail ? null : pullUp(aggregate.getInput());
     if (input == null) {
       return null;
     }
@@ -216,6 +225,14 @@ public final class Decorrelator {
     keys.addAll(Algebra.getGroupKeys(aggregate));
     RelNode grouped = algebra.createAggregate(input.node(), keys, Algebra.getAggregates(aggregate));
     return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
+  }
+
+  private static boolean canOverflow(AggregateExpression call) {
+    if (call.kind() != AggregateCall.Kind.SUM) {
+      return false;
+    }
+    DataType type = call.arguments().getFirst().type();
+    return type.equals(call.getType()) || type.getPrecision() > MAX_SAFE_SUM_PRECISION;
   }
 
   private @Nullable Equality matchEquality(Expr predicate) {

@@ -6,6 +6,7 @@ import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifier;
 import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifiers;
 import static io.yardmaster.statement.support.SqlQuoting.quoteString;
 
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ViewDefinition;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
@@ -16,7 +17,9 @@ import io.yardmaster.sql.grammar.SqlParser.NamedRelationContext;
 import io.yardmaster.sql.grammar.SqlParser.QueryContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -27,6 +30,9 @@ import org.antlr.v4.runtime.tree.Trees;
 
 /** Prints the statement that recreates a view, for a session that uses the view's database. */
 public final class ViewPrinter {
+  /** Only a query with one of these words needs to be parsed for token replacements. */
+  private static final Pattern STORED_FORM_KEYWORD = Pattern.compile("(?i)group_concat|join");
+
   private ViewPrinter() {}
 
   /** {@code database} contains {@code view}, and {@code query} is the view's tokenized text. */
@@ -38,11 +44,25 @@ public final class ViewPrinter {
         + (view.getColumnNamesCount() == 0 ? "" : " " + quoteIdentifiers(view.getColumnNamesList()))
         + (view.getComment().isEmpty() ? "" : " COMMENT " + quoteString(view.getComment()))
         + " AS "
-        + formatQuery(view, qualifierOffsets);
+        + formatQuery(view, qualifierOffsets, findTokenReplacements(view, query));
+  }
+
+  private static Map<Integer, String> findTokenReplacements(ViewDefinition view, SqlText query) {
+    if (!STORED_FORM_KEYWORD.matcher(view.getQueryText()).find()) {
+      return Map.of();
+    }
+    try {
+      return new SqlTextParser().findTokenReplacements(query);
+    } catch (YardmasterException _) {
+      return Map.of(); // An adopted view may be invalid, and its text is needed to rewrite it.
+    }
   }
 
   /** Omits comments, because a dump puts the query inside an executable comment. */
-  private static String formatQuery(ViewDefinition view, Set<Integer> qualifierOffsets) {
+  private static String formatQuery(
+      ViewDefinition view,
+      Set<Integer> qualifierOffsets,
+      Map<Integer, String> replacementsByOffset) {
     CharStream input = CharStreams.fromString(view.getQueryText());
     SqlLexer lexer = new SqlLexer(input);
     StringBuilder text = new StringBuilder();
@@ -59,7 +79,7 @@ public final class ViewPrinter {
       if (qualifierOffsets.contains(token.getStartIndex())) {
         text.append(quoteIdentifier(view.getDefaultDatabase())).append('.');
       }
-      text.append(token.getText());
+      text.append(replacementsByOffset.getOrDefault(token.getStartIndex(), token.getText()));
       previousEnd = token.getStopIndex() + 1;
     }
     return text.toString();

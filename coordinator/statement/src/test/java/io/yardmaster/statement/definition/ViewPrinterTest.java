@@ -36,6 +36,16 @@ class ViewPrinterTest {
         .isEqualTo("SELECT n - -id\n, n*- -1, '--' FROM t");
   }
 
+  @Test
+  void rewritesFormsThatOnlyStoredTextMayHave() {
+    assertThat(
+            printQuery(
+                "SELECT group_concat(k ORDER BY 2, (0) DESC, 1) FROM a anti JOIN b ORDER BY 1",
+                "live"))
+        .isEqualTo(
+            "SELECT group_concat(k ORDER BY NULL, (NULL) DESC, 1) FROM a `anti` JOIN b ORDER BY 1");
+  }
+
   private static String printQuery(String query, String database) {
     ViewDefinition view =
         ViewDefinition.newBuilder()
