@@ -67,11 +67,14 @@ record ClassPaths(
   private static void linkOrCopy(Path source, Path target) throws IOException {
     Files.createDirectories(requireNonNull(target.getParent()));
     try {
-      Files.createLink(target, source);
+
+      // The installation may not have reached the disk yet.
+      Directories.syncPath(Files.createLink(target, source));
     } catch (FileSystemException e) {
       // A hard link cannot cross file systems.
       Path partial = target.resolveSibling("partial");
-      Files.move(Files.copy(source, partial, StandardCopyOption.REPLACE_EXISTING), target);
+      Directories.moveDurably(
+          Files.copy(source, partial, StandardCopyOption.REPLACE_EXISTING), target);
     }
   }
 }

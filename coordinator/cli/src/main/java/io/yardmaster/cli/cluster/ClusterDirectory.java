@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.yardmaster.common.PrivateDirectories;
 import io.yardmaster.consensus.raft.JournalAdministration;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,8 +108,11 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
     for (int index = 0; index < spec.nodes().count(); index++) {
       configureMember(getMember(MemberKind.STORAGE_NODE, index), Map.of());
     }
-    JSON.writerWithDefaultPrettyPrinter()
-        .writeValue(path.resolve(MANIFEST_NAME).toFile(), new Manifest(FORMAT_VERSION, spec));
+    Directories.writeDurably(
+        path.resolve(MANIFEST_NAME),
+        JSON.writerWithDefaultPrettyPrinter()
+            .writeValueAsString(new Manifest(FORMAT_VERSION, spec)));
+    Directories.syncPath(path);
   }
 
   private Member configureMember(Member member, Map<String, String> additionalSettings) {
@@ -131,9 +135,10 @@ public record ClusterDirectory(Path path, ClusterSpec spec) {
     }
     spec.getGroup(member.kind()).settings().forEach(settings::setProperty);
     additionalSettings.forEach(settings::setProperty);
-    try (Writer writer = Files.newBufferedWriter(member.configFile())) {
+    try (Writer writer = new StringWriter()) {
       settings.store(writer, "Read at every start of " + member.name());
-      PrivateDirectories.createDirectories(member.dataDirectory());
+      Directories.syncPath(PrivateDirectories.createDirectories(member.dataDirectory()));
+      Directories.writeDurably(member.configFile(), writer.toString());
     } catch (IOException e) {
       throw new ClusterException("Cannot write " + member.configFile(), e);
     }

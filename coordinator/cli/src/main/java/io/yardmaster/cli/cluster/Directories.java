@@ -3,6 +3,7 @@ package io.yardmaster.cli.cluster;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -45,6 +46,27 @@ public final class Directories {
     } catch (IOException e) {
       throw new ClusterException("Cannot copy %s to %s".formatted(source, target), e);
     }
+  }
+
+  /** Makes a file or directory durable, and then its entry in its parent. */
+  static void syncPath(Path path) throws IOException {
+    for (Path target : List.of(path, path.toAbsolutePath().resolveSibling("").normalize())) {
+      try (FileChannel channel = FileChannel.open(target)) {
+        channel.force(/* metaData= */ true);
+      }
+    }
+  }
+
+  /** Renames {@code source}, so that a power loss leaves {@code target} complete or absent. */
+  static void moveDurably(Path source, Path target) throws IOException {
+    syncPath(source);
+    syncPath(Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  /** Writes {@code file}, so that a power loss leaves it complete or absent. */
+  static void writeDurably(Path file, String content) throws IOException {
+    moveDurably(
+        Files.writeString(file.resolveSibling(file.getFileName() + ".partial"), content), file);
   }
 
   public static Path createTemporaryDirectory(String prefix) {

@@ -151,6 +151,7 @@ final class MemberCommands {
     }
     Path classList = Files.write(directory.resolve("storage-node.classlist"), listNodeClasses());
     Path log = directory.resolve("storage-node.jsa.log");
+    Path partialArchive = directory.resolve("storage-node.jsa.partial");
     Process dump =
         buildJavaCommand(
                 classPaths.storageNode(),
@@ -158,7 +159,7 @@ final class MemberCommands {
                 "-Xmx512m",
                 "-Xshare:dump",
                 "-XX:SharedClassListFile=" + classList,
-                "-XX:SharedArchiveFile=" + archive)
+                "-XX:SharedArchiveFile=" + partialArchive)
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
@@ -166,6 +167,7 @@ final class MemberCommands {
       throw new ClusterException(
           "Cannot create the class archive of the storage nodes (see %s)".formatted(log));
     }
+    Directories.moveDurably(partialArchive, archive);
     return archive;
   }
 

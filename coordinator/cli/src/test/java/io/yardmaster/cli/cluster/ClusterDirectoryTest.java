@@ -10,7 +10,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,5 +62,32 @@ class ClusterDirectoryTest {
                           PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
                       .isEqualTo("rwx------"));
     }
+  }
+
+  @Test
+  void syncsEveryFileBeforeItsRename(@TempDir Path parent) throws IOException {
+    Path path = parent.toRealPath().resolve("cluster");
+    List<Path> syncedPaths = new CopyOnWriteArrayList<>();
+    try (RecordingStream recording = new RecordingStream()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(
+          "jdk.FileForce", event -> syncedPaths.add(Path.of(event.getString("path"))));
+      recording.startAsync();
+
+      ClusterDirectory.create(
+          path,
+          new ClusterSpec(
+              new MemberGroup(1), 0, new MemberGroup(1), PortPlan.fromBasePort(11_000)));
+      recording.stop();
+    }
+
+    assertThat(syncedPaths)
+        .containsSubsequence(
+            path.resolve("conf/coordinator-1.properties.partial"),
+            path.resolve("conf/storage-1.properties.partial"),
+            path.resolve("conf"),
+            path.resolve("cluster.json.partial"),
+            path,
+            parent.toRealPath());
   }
 }
