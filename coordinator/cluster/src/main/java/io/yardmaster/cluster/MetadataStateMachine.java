@@ -9,6 +9,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.history.KeyValueStore;
 import io.yardmaster.metadata.history.RocksDbStore;
+import io.yardmaster.metadata.history.UndoLoggingStore;
 import io.yardmaster.metadata.history.VersionedStore;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalEntry;
@@ -42,7 +43,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
     }
   }
 
-  private final KeyValueStore store;
+  private final UndoLoggingStore store;
   private final ChangeFeed changes = new ChangeFeed();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
@@ -52,7 +53,7 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   private long sampledIntervalNumber;
 
   public MetadataStateMachine(KeyValueStore store) {
-    this.store = store;
+    this.store = new UndoLoggingStore(store);
   }
 
   public ChangeFeed getChanges() {
@@ -130,7 +131,13 @@ public final class MetadataStateMachine implements JournalStateMachine<AppliedEn
   @Override
   public Snapshot captureSnapshot() {
     MetadataImage capturedImage = image;
-    return directory -> SnapshotFiles.writeSnapshot(directory, capturedImage, store);
+    UndoLoggingStore.UndoLog undoLog = store.openUndoLog();
+    return directory -> {
+      try (undoLog) {
+        SnapshotFiles.writeSnapshot(directory, capturedImage, store);
+        undoLog.writeTo(directory);
+      }
+    };
   }
 
   @Override

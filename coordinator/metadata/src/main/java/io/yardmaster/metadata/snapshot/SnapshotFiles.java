@@ -2,6 +2,7 @@ package io.yardmaster.metadata.snapshot;
 
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.KeyValueStore;
+import io.yardmaster.metadata.history.UndoLoggingStore;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class SnapshotFiles {
         new BufferedInputStream(Files.newInputStream(directory.resolve(IMAGE_FILE)))) {
       MetadataImage image = ImageDecoder.readImage(MetadataImage.EMPTY, input);
       store.restoreCheckpoint(directory.resolve(HISTORY_DIRECTORY));
+      UndoLoggingStore.applyUndoLog(directory, store);
       return image;
     }
   }
