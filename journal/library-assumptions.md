@@ -16,7 +16,7 @@ the channel, pipeline and event loop were read.
 | `TolerateCorruptedTailRecords` tolerates any torn last write. | It tolerates a record that is cut short. One with an unwritten page fails its checksum. | After a power loss under load, every voter could set its log aside as damaged. The cluster then waited for `force-recovery`, which would lose everything since the snapshots. | `TornWriteDetector` | `PowerLossTest`, reproduced |
 | Truncating a log's suffix is atomic. | The entries go in one write, and the copies of their configurations in another. | A crash in between counted as damage. | The next start finishes the truncation. | `PowerLossTest`, reproduced |
 | Entries below the log's first index are gone. | The index is fsynced; the deletion runs later and is not. | A restored entry that conflicts with an installed snapshot hid all later entries from the inspection. | The scan starts at the first index. | `PowerLossTest` |
-| The library makes its directories and a copied snapshot durable. | It fsyncs no parent of `log/` or `snapshots/` and no subdirectory of a copy, and ignores a failed fsync of a copied file. | ext4 hides the first two, but POSIX does not. | We fsync them. | None |
+| The library makes its directories and a copied snapshot durable. | It fsyncs no parent of `log/` or `snapshots/` and no subdirectory of a copy, and ignores a failed fsync of a copied file. | ext4 hides the first two, but POSIX does not. | We fsync them. | `FileSyncTest` |
 | A virtual thread starts promptly. | It queues behind every runnable client session, and nothing preempts those. | Votes and connection attempts starved under overload: no master. | Platform threads | `ElectionTest`, reproduced |
 | A short `synchronized` block is cheap. | A platform thread that queues for it behind virtual threads waits until each has had a carrier. | In a profile of a burst of 5,000 loads, the read barrier's loop blocked 11 times for about 60 ms. | Only a batch's first caller takes the lock. | Not profiled again |
 | An election fits the candidate's timer of 300-500 ms. | The timer starts before the candidate's own fsync, and the vote needed six in a row. | With slow votes, 105 elections in 40 s and no winner. | [failover-time.md](failover-time.md) | `ElectionTest`, reproduced |
@@ -55,8 +55,6 @@ old contents instead of zeros, such as ext4 with `data=writeback`, makes a torn 
 
 - A torn write to RocksDB's `MANIFEST` still counts as damage. That file changes only with a flush or compaction, and one
   voter recovers from the others.
-- A checkpoint of the label index can be a few entries ahead of its snapshot. If `force-recovery` then discards exactly those
-  entries, their labels look used.
 - The Raft I/O thread takes the node's lock, which is held during the fsync of a new term.
 - A connection to a dropped node stays open until the node stops.
 

@@ -23,7 +23,7 @@ raise a permanent false alert. A differing commit still shows, in the versions.
 The first version summed once per entry, so the sum depended on how records were batched, which the simulator's seeds 1668, 2265 and
 2282 found. It now sums per record. The replay times below are those of the first version.
 
-A difference raises an alert and stops nobody, because the master may be the one that is wrong.
+A difference raises an alert. The master may be the one that is wrong, so only [a majority of the voters](bugs/rb9.md) stops a coordinator.
 
 ## Measured
 

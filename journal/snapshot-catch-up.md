@@ -12,7 +12,7 @@ followers need. Snapshots hold all labels, an estimated 118 GB after a year, and
 |---|---|
 | A longer log | Moves the limit, and prolongs every restart. |
 | No snapshot while an `InstallSnapshot` call runs | Misses the time after it, in which the member reads the retained log. |
-| Copy only changed files (`filterBeforeCopyRemote`) | Not enabled. From reading `LocalSnapshotCopier`: it keeps the temporary directory, and deletes only the files in its table, so a half-copied file of an earlier attempt would end up inside the RocksDB checkpoint. An interrupted copy therefore still starts over. |
+| Copy only changed files (`filterBeforeCopyRemote`) | Unsafe as the library has it; [added later](bugs/rc16.md) with its defects worked around. |
 | **No snapshot while a member that answers heartbeats is behind the last one** | Chosen. |
 
 A heartbeat names the last entry that the member has acknowledged, or 0 while it needs a snapshot. So one rule covers the copy and
@@ -24,5 +24,3 @@ The copy's timeout was 1 h, which at 118 GB demands 33 MB/s, and a timeout resta
 ## Result
 
 `ReplicationTest` holds a copy for four snapshot intervals: 2 copies before, 1 after. The throttled run above was not repeated.
-
-SOFAJRaft 1.4.1 keeps its write lock if `stepDown` throws in `handleVoteTimeout`. Maven Central has no later release yet.

@@ -53,4 +53,4 @@ rollbacks, reboots and partitions under writes and reads. Its long form found tw
 finished after `close` recreated the watermark, and `close` could interrupt the library's start and leave RocksDB locked.
 
 Not covered by a test: the second round of questions and the lowering of a floor, which rest on the model, and real power
-loss. Not detectable: a virtual machine reverted with its memory, and a majority of old disks after a reboot.
+loss. A majority of old disks after a reboot is found [on the nodes](bugs/ra6.md). A virtual machine reverted with its memory is not.

@@ -5,5 +5,4 @@ Found by an independent tester (a model) of the journal. A voter started without
 - **Cause:** SOFAJRaft ignores its iterator's status, and the scan at start read only one key of that column family.
 - **Fix:** The scan reads all of it.
 - **Cost:** Negligible.
-- **Test:** Only the tester's reproduction, which passes.
-- **Remains:** It has no regression test.
+- **Test:** `VoterStateLossTest.voterWithDamagedCopyOfMembershipRecovers`.

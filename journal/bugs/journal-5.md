@@ -6,4 +6,9 @@ Found by an independent tester (a model) of the journal. The follower became the
 - **Fix:** A leader grants no pre-vote. It still steps down when it loses its majority.
 - **Cost:** None.
 - **Test:** `MembershipTest.leaderGrantsNoPreVoteToUnreachableFollower`.
-- **Remains:** A master that reaches the others, but whose own RPC port is unreachable, does not hand over.
+
+A master that reached the others, but whose own RPC port was unreachable, stayed the master.
+
+- **Fix:** Each voter pings its leader once a second, and reports five failures in a row in its replies. The leader transfers leadership once a majority reports that, at most every 30 s.
+- **Cost:** The pings, and a field in `RaftReply`.
+- **Test:** `StalledMemberTest.leaderWithUnreachablePortTransfersLeadership`.

@@ -2,7 +2,6 @@ package io.yardmaster.benchmark.fault;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
@@ -170,9 +169,7 @@ record StoredLabelsBenchmark(LocalCluster cluster, long labelCount) {
     SnapshotFiles.writeSnapshot(snapshot.createStateDirectory(), image, store);
     LocalSnapshotMetaTable fileTable = new LocalSnapshotMetaTable(new RaftOptions());
     fileTable.setMeta(meta);
-    snapshot
-        .sealVerifiedFiles(meta, identity, snapshot, _ -> {})
-        .forEach(name -> fileTable.addFile(name, LocalFileMeta.getDefaultInstance()));
+    snapshot.sealVerifiedFiles(meta, identity, snapshot, _ -> {}).forEach(fileTable::addFile);
     checkState(
         fileTable.saveToFile(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString()));
   }

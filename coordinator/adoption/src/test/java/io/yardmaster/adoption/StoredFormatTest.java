@@ -13,6 +13,8 @@ import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.Settings;
 import io.yardmaster.consensus.ConsensusSettings;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.transaction.JournaledRowsCodec;
@@ -90,6 +92,13 @@ class StoredFormatTest {
               transport,
               new SimpleMeterRegistry(),
               Throwable::printStackTrace)) {
+        journal.addListener(
+            new LeadershipListener() {
+              @Override
+              public void onLeaderStart(long term) {
+                journal.findPendingConfirmation().ifPresent(PendingConfirmation::confirmJournal);
+              }
+            });
         Futures.await(journal.awaitReadBarrier());
       }
 

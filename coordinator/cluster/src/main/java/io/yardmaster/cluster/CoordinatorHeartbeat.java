@@ -168,6 +168,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   }
 
   private void updateView(ClusterStatus status) {
+    digester
+        .findDivergence(status.getCoordinatorsList(), journal.getMembership().voters())
+        .ifPresent(journal::stopDivergedMember);
     long[] deadNodeIds =
         status.getNodesList().stream()
             .filter(node -> !node.getAlive())

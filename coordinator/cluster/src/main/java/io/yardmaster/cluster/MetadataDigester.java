@@ -1,9 +1,13 @@
 package io.yardmaster.cluster;
 
+import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.MetadataDigest;
 import io.yardmaster.metadata.Feature;
+import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,37 @@ public final class MetadataDigester {
       backgroundExecutor.execute(() -> digest = computeDigest(image));
     }
     return Optional.ofNullable(digest);
+  }
+
+  /**
+   * Describes the difference, if a majority of the voters agree on another digest at the index of
+   * this coordinator's. Releases with other feature levels do not count, since their encoding may
+   * differ.
+   */
+  Optional<String> findDivergence(List<CoordinatorStatus> coordinators, List<String> voters) {
+    MetadataDigest ownDigest = digest;
+    if (ownDigest == null) {
+      return Optional.empty();
+    }
+    List<MetadataDigest> otherDigests =
+        coordinators.stream()
+            .filter(
+                status ->
+                    voters.contains(status.getRpcAddress())
+                        && status.getMaxFeatureLevel() == FeatureLevel.HIGHEST)
+            .map(CoordinatorStatus::getDigest)
+            .filter(
+                other ->
+                    other.getJournalIndex() == ownDigest.getJournalIndex()
+                        && other.getHash() != ownDigest.getHash())
+            .toList();
+    return otherDigests.stream()
+        .filter(other -> Collections.frequency(otherDigests, other) > voters.size() / 2)
+        .findFirst()
+        .map(
+            other ->
+                "This coordinator's metadata has digest=%s, but that of a majority of the voters has digest=%s"
+                    .formatted(formatDigest(ownDigest), formatDigest(other)));
   }
 
   private static MetadataDigest computeDigest(MetadataImage image) {

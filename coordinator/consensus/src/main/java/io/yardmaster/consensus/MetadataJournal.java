@@ -53,4 +53,12 @@ public interface MetadataJournal<R> {
 
   /** Describes this member for the health endpoint. */
   JournalStatus getStatus();
+
+  /** Returns what a new leader must decide before it appends an entry; empty if nothing. */
+  default Optional<PendingConfirmation> findPendingConfirmation() {
+    return Optional.empty();
+  }
+
+  /** Stops this member because its state is wrong. Its next start copies the leader's journal. */
+  void stopDivergedMember(String reason);
 }

@@ -1,15 +1,10 @@
 package io.yardmaster.master;
 
 import io.yardmaster.common.Epochs;
-import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.protocol.HeartbeatRequest;
 import io.yardmaster.protocol.NodeInfo;
-import io.yardmaster.protocol.Request;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,23 +12,14 @@ import java.util.function.LongConsumer;
  * the journal has forgotten, including those of an earlier recovery from the same disk.
  */
 final class ForcedRecovery {
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Most nodes may be lost for good, and only a master can drop them. */
-  private static final Duration MAJORITY_TIMEOUT = Duration.ofMinutes(1);
-
   private final Term term;
   private final LongConsumer callback;
-  private final long startNanos;
-  private final Set<Long> answeredNodeIds = new HashSet<>();
   private long highestEpoch;
-  private int pendingCallCount;
 
   /** {@code callback} gets the highest epoch that a node has from a master of this journal. */
   ForcedRecovery(Term term, LongConsumer callback) {
     this.term = term;
     this.callback = callback;
-    startNanos = term.nanoTime();
   }
 
   /** Returns whether a recovery was forced between the last epoch and {@code raftTerm}. */
@@ -43,41 +29,11 @@ final class ForcedRecovery {
   }
 
   void readEpochs() {
-    Set<Long> nodeIds = term.getImage().nodes().keySet();
-    if (nodeIds.isEmpty()) {
-      callback.accept(highestEpoch);
-      return;
-    }
-    pendingCallCount = nodeIds.size();
-    for (long nodeId : nodeIds) {
-      // A node refuses a heartbeat without an epoch, and describes itself (H2).
-      term.callNode(
-          Request.newBuilder()
-              .setNodeId(nodeId)
-              .setHeartbeat(HeartbeatRequest.getDefaultInstance()),
-          term.getSetting(MasterSettings.HEARTBEAT_TIMEOUT),
-          reply -> recordAnswer(nodeId, reply.getHeartbeat().getNodeInfo()));
-    }
+    new NodePoll(term, this::recordEpoch, () -> callback.accept(highestEpoch)).pollNodes();
   }
 
-  private void recordAnswer(long nodeId, NodeInfo node) {
-    MetadataImage image = term.getImage();
-    if (node.getClusterId() == image.cluster().getClusterId()) {
-      answeredNodeIds.add(nodeId);
-      // A later fence has given the node to another journal, so this master must stay below it.
-      if (node.getEpoch() / Epochs.FENCE_STEP
-          == image.cluster().getEpochOffset() / Epochs.FENCE_STEP) {
-        highestEpoch = Math.max(highestEpoch, node.getEpoch());
-      }
-    }
-    if (--pendingCallCount > 0) {
-      return;
-    }
-    if (answeredNodeIds.size() > image.nodes().size() / 2
-        || term.hasElapsed(MAJORITY_TIMEOUT, startNanos)) {
-      callback.accept(highestEpoch);
-    } else {
-      term.schedule(RETRY_DELAY, this::readEpochs);
-    }
+  private void recordEpoch(long nodeId, NodeInfo node, Consumer<Boolean> answerCallback) {
+    highestEpoch = Math.max(highestEpoch, node.getEpoch());
+    answerCallback.accept(true);
   }
 }

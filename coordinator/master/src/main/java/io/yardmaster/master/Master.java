@@ -21,6 +21,7 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
@@ -39,6 +40,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -144,14 +146,31 @@ public final class Master implements LeadershipListener {
 
   private void beginTerm(long raftTerm) {
     Term newTerm = replaceTerm(raftTerm);
+    Optional<PendingConfirmation> confirmation = environment.journal().findPendingConfirmation();
     if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)) {
+      confirmation.ifPresent(PendingConfirmation::confirmJournal);
       logger.info("Reading the nodes' epochs after a forced recovery");
       // The term is replaced because it takes those calls for the nodes' first heartbeats.
       new ForcedRecovery(newTerm, epoch -> beginForcedEpoch(replaceTerm(raftTerm), epoch))
           .readEpochs();
+    } else if (confirmation.isPresent()) {
+      confirmAndBeginEpoch(newTerm, raftTerm, confirmation.get());
     } else {
       beginEpoch(newTerm, BeginEpoch.newBuilder());
     }
+  }
+
+  private void confirmAndBeginEpoch(
+      Term checkTerm, long raftTerm, PendingConfirmation confirmation) {
+    new LostEntryCheck(checkTerm)
+        .findEvidence(
+            evidence ->
+                evidence.ifPresentOrElse(
+                    confirmation::reportLoss,
+                    () -> {
+                      confirmation.confirmJournal();
+                      beginEpoch(replaceTerm(raftTerm), BeginEpoch.newBuilder());
+                    }));
   }
 
   private Term replaceTerm(long raftTerm) {

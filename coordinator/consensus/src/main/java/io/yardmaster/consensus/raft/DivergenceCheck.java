@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
@@ -31,6 +32,7 @@ record DivergenceCheck(
         || request.getTerm() < state.getMember().getTerm()) {
       return;
     }
+    checkTermStart(request);
     long committedIndex = Math.max(node.getLastCommittedIndex(), state.getSnapshotIndex());
     if (request.getPrevLogIndex() > committedIndex) {
       return;
@@ -47,6 +49,22 @@ record DivergenceCheck(
         || (index < snapshot.getIndex() && term > snapshot.getTerm())) {
       stopMember(term, index);
     }
+  }
+
+  /**
+   * The library rejects every probe below its log's first index, so the leader's entries may never
+   * arrive.
+   */
+  private void checkTermStart(AppendEntriesRequest request) {
+    LogPosition snapshot = state.getSnapshotPosition();
+    IdentityCheck.findDescriptor(request)
+        .map(JournalDescriptor::getLastTermStart)
+        .filter(
+            start ->
+                start.getTerm() == request.getTerm()
+                    && start.getTerm() > snapshot.getTerm()
+                    && start.getIndex() <= snapshot.getIndex())
+        .ifPresent(start -> stopMember(start.getTerm(), start.getIndex()));
   }
 
   void checkSnapshot(InstallSnapshotRequest request) {
@@ -79,16 +97,25 @@ record DivergenceCheck(
 
   private void stopMember(long term, long index) {
     YardmasterException error =
+        markDiverged(
+            directory,
+            "The master's entry at index=%d, term=%d contradicts what this coordinator has applied, as after a forced recovery"
+                .formatted(index, term));
+    fatalErrorHandler.accept(error);
+    throw error;
+  }
+
+  /** Makes the next start set the journal aside, and returns the error with which to stop. */
+  static YardmasterException markDiverged(JournalDirectory directory, String reason) {
+    YardmasterException error =
         new YardmasterException(
             ErrorCode.INTERNAL_ERROR,
-            "The master's entry at index=%d, term=%d contradicts what this coordinator has applied, as after a forced recovery. A restart sets its journal aside and copies the master's."
-                .formatted(index, term));
+            reason + ". A restart sets its journal aside and copies the master's.");
     try {
       Files.write(directory.divergenceMarkerFile(), new byte[0]);
     } catch (IOException e) {
       error.addSuppressed(e);
     }
-    fatalErrorHandler.accept(error);
-    throw error;
+    return error;
   }
 }

@@ -10,7 +10,9 @@ import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalIdentities;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the requests and replies of another journal's members from the library. Thread-safe. */
@@ -31,10 +33,20 @@ record IdentityCheck(DurableState state) {
             .build();
   }
 
-  void checkRequest(Message request) throws InvalidProtocolBufferException {
+  void checkRequest(Message request) {
+    checkPeer(findDescriptor(request).orElse(null));
+  }
+
+  static Optional<JournalDescriptor> findDescriptor(Message request) {
     List<ByteString> values =
         request.getUnknownFields().getField(DESCRIPTOR_FIELD_NUMBER).getLengthDelimitedList();
-    checkPeer(values.isEmpty() ? null : JournalDescriptor.parseFrom(values.getFirst()));
+    try {
+      return values.isEmpty()
+          ? Optional.empty()
+          : Optional.of(JournalDescriptor.parseFrom(values.getFirst()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void checkReply(RaftReply reply) {

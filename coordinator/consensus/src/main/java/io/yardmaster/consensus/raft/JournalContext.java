@@ -14,4 +14,5 @@ record JournalContext(
     JournalStateMachine<?> stateMachine,
     PeerClient client,
     PeerServer server,
-    JournalMetrics metrics) {}
+    JournalMetrics metrics,
+    ConfirmationState confirmation) {}

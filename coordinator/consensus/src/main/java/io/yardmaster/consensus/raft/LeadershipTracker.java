@@ -60,6 +60,12 @@ public final class LeadershipTracker {
     appendsEnabled.countDown();
   }
 
+  synchronized void stopLeading() {
+    if (isLeading()) {
+      setLeader(Optional.empty());
+    }
+  }
+
   public synchronized void setLeader(Optional<Leader> newLeader) {
     if (newLeader.equals(leader)) {
       return;

@@ -19,6 +19,7 @@ import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.recovery.VoterRecovery;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
   private final ThreadEventLoop barrierLoop = new ThreadEventLoop("journal-read-barrier");
   private final ReadBarrier readBarrier;
   private final JournalMetrics metrics;
+  private final ConfirmationState confirmation;
   private final Thread supervisor =
       Thread.ofPlatform().name("journal-supervisor").daemon().unstarted(this::superviseMember);
   private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
@@ -96,6 +99,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
             this::startReadIndex,
             barrierLoop,
             settings.get(ConsensusSettings.READ_BARRIER_TIMEOUT));
+    confirmation = context.confirmation();
+    leadership.addListener(confirmation);
     leadership.addListener(readBarrier);
   }
 
@@ -122,15 +127,17 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
               .formatted(address));
     }
     Path dataDirectory = settings.get(CoordinatorSettings.DATA_DIRECTORY);
+    JournalDirectory directory = JournalDirectory.inDataDirectory(dataDirectory);
     JournalContext context =
         new JournalContext(
             settings,
             address,
-            JournalDirectory.inDataDirectory(dataDirectory),
+            directory,
             stateMachine,
             client,
             server,
-            new JournalMetrics(registry));
+            new JournalMetrics(registry),
+            new ConfirmationState(address, directory));
     RaftJournal<R> journal;
     try {
       journal = new RaftJournal<>(context, fatalErrorHandler);
@@ -225,9 +232,21 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
               .formatted(membership.voters()));
     }
     if (leadership.isLeading()) {
-      return createStatus(State.LEADER, "");
+      return confirmation.isUnconfirmed()
+          ? createStatus(State.RECOVERING, confirmation.describeWait())
+          : createStatus(State.LEADER, "");
     }
     return createStatus(voter ? State.FOLLOWER : State.OBSERVER, "");
+  }
+
+  @Override
+  public Optional<PendingConfirmation> findPendingConfirmation() {
+    return confirmation.isUnconfirmed() ? Optional.of(confirmation) : Optional.empty();
+  }
+
+  @Override
+  public void stopDivergedMember(String reason) {
+    reportFatalError(DivergenceCheck.markDiverged(context.directory(), reason));
   }
 
   /** Stops the member. The state machine gets no call after this returns. */
@@ -274,15 +293,19 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       running = journal;
       leadership.enableAppends();
       Thread.ofPlatform().name("journal-verifier").daemon().start(this::verifyDeferredFiles);
+      LongConsumer termRaiser = term -> journal.getMember().abandonTerm(term - 1);
       while (!closed && fatalError.get() == null) {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
-        if (!durableState.isRecovering()) {
-          voterRecovery.clearRecoveryState();
+        confirmation.deleteMarkerIfConfirmed();
+        if (leadership.isLeading() && confirmation.hasLoss()) {
+          voterRecovery.acceptLossIfForced(termRaiser);
+        } else if (!durableState.isRecovering()) {
+          voterRecovery.clearRecoveryState(confirmation.isUnconfirmed());
           if (getLeader().isEmpty()) {
             voterRecovery.checkJournalNotReplaced();
           }
         } else if (getLeader().isEmpty()) {
-          voterRecovery.refreshLogFloor(term -> journal.getMember().abandonTerm(term - 1));
+          voterRecovery.refreshLogFloor(termRaiser);
         }
         journal.sleepUntilMaintenance(MAINTENANCE_INTERVAL);
       }
@@ -297,6 +320,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     VoterRecovery voterRecovery =
         new VoterRecovery(
             context.settings(), context.directory(), disk, new MemberStateClient(context.client()));
+    confirmation.recordInspection(disk);
     state = disk.state();
     recovery = voterRecovery;
     return voterRecovery;

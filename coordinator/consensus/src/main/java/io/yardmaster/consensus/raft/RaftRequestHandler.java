@@ -14,7 +14,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -45,6 +44,8 @@ final class RaftRequestHandler implements AutoCloseable {
   private final PreVoteArbiter preVoteArbiter;
   private final IdentityCheck identityCheck;
   private final DivergenceCheck divergenceCheck;
+  private final ConfirmationState confirmation;
+  private final LeaderReachability reachability;
   private final ExecutorService voteExecutor =
       SerialExecutors.createBounded(
           Thread.ofPlatform().name("journal-votes").daemon(), MAX_QUEUED_VOTES, "votes");
@@ -60,7 +61,11 @@ final class RaftRequestHandler implements AutoCloseable {
       DurableState state,
       ElectionTimer electionTimer,
       PreVoteArbiter preVoteArbiter,
+      ConfirmationState confirmation,
+      LeaderReachability reachability,
       DivergenceCheck divergenceCheck) {
+    this.confirmation = confirmation;
+    this.reachability = reachability;
     this.node = node;
     this.state = state;
     this.electionTimer = electionTimer;
@@ -100,7 +105,7 @@ final class RaftRequestHandler implements AutoCloseable {
                   if (response != null) {
                     closure.sendResponse(response);
                   }
-                } catch (InvalidProtocolBufferException | RuntimeException e) {
+                } catch (RuntimeException e) {
                   closure.reply.completeExceptionally(e);
                 }
               });
@@ -123,6 +128,7 @@ final class RaftRequestHandler implements AutoCloseable {
       // leader.
       throw new YardmasterException(ErrorCode.NOT_MASTER, node.getServerId() + " does not lead");
     }
+    confirmation.checkConfirmed();
     node.handleReadIndexRequest(
         request,
         new RpcResponseClosureAdapter<>() {
@@ -224,6 +230,8 @@ final class RaftRequestHandler implements AutoCloseable {
               .setResponse(response.toByteString())
               .setError(response instanceof ErrorResponse)
               .setJournal(state.describeJournal())
+              .setUnconfirmed(confirmation.isUnconfirmed())
+              .setLeaderUnreachable(reachability.isLeaderUnreachable())
               .setStableTerm(requestTerm == state.getMember().getTerm() ? requestTerm : 0)
               .build());
     }

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -45,6 +46,9 @@ final class RaftRequestSender {
   private final SnapshotManager snapshots;
   private final PreVoteArbiter preVoteArbiter;
   private final IdentityCheck identityCheck;
+  private final ConfirmationState confirmation;
+  private final MemberWatchdog watchdog;
+  private final LeaderReachability reachability;
   private final Set<String> unresponsiveAddresses = ConcurrentHashMap.newKeySet();
 
   RaftRequestSender(
@@ -52,7 +56,12 @@ final class RaftRequestSender {
       NodeImpl node,
       DurableState state,
       SnapshotManager snapshots,
-      PreVoteArbiter preVoteArbiter) {
+      PreVoteArbiter preVoteArbiter,
+      MemberWatchdog watchdog,
+      LeaderReachability reachability) {
+    this.confirmation = context.confirmation();
+    this.watchdog = watchdog;
+    this.reachability = reachability;
     this.client = context.client();
     this.metrics = context.metrics();
     this.node = node;
@@ -75,10 +84,10 @@ final class RaftRequestSender {
       case AppendEntriesRequest request ->
           invocation.send(
               isHeartbeat(request) ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
-      case RequestVoteRequest _ when state.isRecovering() ->
+      case RequestVoteRequest _ when state.isRecovering() || watchdog.isApplyBlocked() ->
           invocation.fail(
               new YardmasterException(
-                  ErrorCode.UNAVAILABLE, "A recovering member is no candidate"));
+                  ErrorCode.UNAVAILABLE, "A recovering or blocked member is no candidate"));
       case RequestVoteRequest request when request.getPreVote() -> sendPreVote(invocation, request);
       case RequestVoteRequest request -> invocation.send(RaftMethod.REQUEST_VOTE, request);
       case TimeoutNowRequest request -> invocation.send(RaftMethod.TIMEOUT_NOW, request);
@@ -235,6 +244,15 @@ final class RaftRequestSender {
       try {
         identityCheck.checkReply(reply);
         Message response = method.decodeResponse(reply);
+        if (response instanceof RequestVoteResponse vote
+            && vote.getGranted()
+            && reply.getUnconfirmed()
+            && request instanceof RequestVoteRequest candidacy
+            && !candidacy.getPreVote()) {
+          confirmation.recordUnconfirmedVote(candidacy.getTerm());
+        } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
+          reachability.recordReply(address, append.getTerm(), reply);
+        }
         Executor executor =
             sent && isHandledInMemory(request, response) ? Runnable::run : callback.executor();
         return CompletableFuture.runAsync(

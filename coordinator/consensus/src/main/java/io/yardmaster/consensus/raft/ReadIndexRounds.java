@@ -6,6 +6,7 @@ import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.PeerSets;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,7 +15,11 @@ import java.util.concurrent.CompletableFuture;
  * the leader are a majority. Such a follower asks the leader only for its commit index, and then
  * checks that its own term is unchanged. Thread-safe.
  */
-record ReadIndexRounds(RaftMember member, DurableState state, LeadershipTracker leadership) {
+record ReadIndexRounds(
+    RaftMember member,
+    DurableState state,
+    LeadershipTracker leadership,
+    ConfirmationState confirmation) {
   /**
    * The library's name for a round without heartbeats. Safety does not depend on its lease, which
    * only decides whether the leader sends them anyway.
@@ -25,11 +30,25 @@ record ReadIndexRounds(RaftMember member, DurableState state, LeadershipTracker 
 
   /** Completes once the round's index is applied here. */
   CompletableFuture<Void> startRound() {
-    return leadership
-        .getLeader()
+    Optional<Leader> leader = leadership.getLeader();
+    return leader
         .filter(this::formsMajorityWith)
         .map(this::startRoundWithoutHeartbeats)
-        .orElseGet(this::startRoundWithHeartbeats);
+        .orElseGet(this::startRoundWithHeartbeats)
+        .thenRun(() -> checkConfirmed(leader));
+  }
+
+  /** Another leader gives a read index only once the journal is confirmed. */
+  private void checkConfirmed(Optional<Leader> leaderAtStart) {
+    if (confirmation.isUnconfirmed() && leaderAtStart.filter(this::isFollowing).isPresent()) {
+      confirmation.confirmJournal();
+    }
+    confirmation.checkConfirmed();
+  }
+
+  private boolean isFollowing(Leader leader) {
+    return state.getMember().getTerm() == leader.term()
+        && !leader.address().equals(PeerSets.getAddress(member.node().getServerId()));
   }
 
   private CompletableFuture<Void> startRoundWithHeartbeats() {

@@ -2,7 +2,7 @@ package io.yardmaster.consensus.raft;
 
 import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
@@ -30,12 +30,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The parts of a member that exist only once recovery has let Raft start, and their upkeep. */
 final class RunningJournal implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RunningJournal.class);
   private static final String GROUP_ID = "metadata";
   private static final Duration JOIN_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(30);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
   /**
@@ -52,7 +57,9 @@ final class RunningJournal implements AutoCloseable {
 
   private final JournalContext context;
   private final DurableState state;
-  private final NodeImpl node;
+  private final RaftNode node;
+  private final MemberWatchdog watchdog;
+  private final LeaderReachability reachability;
   private final RaftMember member;
   private final ReadIndexRounds readIndexRounds;
   private final SnapshotManager snapshots;
@@ -64,6 +71,7 @@ final class RunningJournal implements AutoCloseable {
 
   private final Map<String, CompletableFuture<Empty>> joinCalls = new HashMap<>();
   private long nextJoinNanos = System.nanoTime();
+  private CompletableFuture<?> leadershipTransfer = CompletableFuture.allOf();
   private boolean wasObserver;
   private volatile long appliedIndex;
 
@@ -80,11 +88,19 @@ final class RunningJournal implements AutoCloseable {
     MemberStateClient stateClient = new MemberStateClient(context.client());
 
     node =
-        new NodeImpl(
+        new RaftNode(
             GROUP_ID,
             MemberRecords.toPeerId(context.ownAddress(), state.getMember().getPeerIndex()));
     member = new RaftMember(node);
-    readIndexRounds = new ReadIndexRounds(member, state, leadership);
+    readIndexRounds = new ReadIndexRounds(member, state, leadership, context.confirmation());
+    watchdog =
+        new MemberWatchdog(
+            node,
+            state,
+            leadership,
+            settings.get(ConsensusSettings.ELECTION_TIMEOUT),
+            fatalErrorHandler);
+    reachability = new LeaderReachability(context.client(), state);
     snapshots =
         new SnapshotManager(
             settings,
@@ -101,7 +117,13 @@ final class RunningJournal implements AutoCloseable {
     NodeOptions options = createNodeOptions();
     options.setFsm(
         new StateMachineDriver<>(
-            context.stateMachine(), member, state, snapshots, leadership, fatalErrorHandler));
+            context.stateMachine(),
+            member,
+            state,
+            snapshots,
+            leadership,
+            watchdog,
+            fatalErrorHandler));
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     if (!node.init(options)) {
       node.shutdown();
@@ -110,16 +132,23 @@ final class RunningJournal implements AutoCloseable {
           "Cannot open the journal in %s; the log has the cause"
               .formatted(context.directory().root()));
     }
+    if (!state.getLatestPeerSets().voters().contains(node.getServerId())) {
+      node.resetCommitIndex(state.getSnapshotIndex());
+    }
     electionTimer.start();
+    watchdog.start();
     requestHandler =
         new RaftRequestHandler(
             node,
             state,
             electionTimer,
             preVoteArbiter,
+            context.confirmation(),
+            reachability,
             new DivergenceCheck(node, state, context.directory(), fatalErrorHandler));
     requestHandler.registerMethods(router);
     context.server().register(MembershipManager.JOIN, membership::handleJoin);
+    context.server().register(LeaderReachability.PING, CompletableFuture::completedFuture);
   }
 
   RaftMember getMember() {
@@ -162,6 +191,7 @@ final class RunningJournal implements AutoCloseable {
     electionTimer.checkLeader();
 
     PeerSets peerSets = state.getLatestPeerSets();
+    checkReachability(peerSets);
     wasObserver |= peerSets.observers().contains(node.getServerId());
     if (wasObserver
         && peerSets.voters().contains(node.getServerId())
@@ -178,6 +208,26 @@ final class RunningJournal implements AutoCloseable {
       state.updateMember(MemberRecord.Builder::clearRequestedRole);
     } else if (requestedRole.isPresent() || node.getLeaderId() == null) {
       sendJoinRequests(Iterables.concat(knownAddresses, peerSets.toMembership().voters()));
+    }
+  }
+
+  private void checkReachability(PeerSets peerSets) {
+    PeerId leader = node.getLeaderId();
+    if (leader == null || !peerSets.voters().contains(node.getServerId())) {
+      return;
+    }
+    if (!leader.equals(node.getServerId())) {
+      reachability.pingLeader(leader);
+    } else if (leadershipTransfer.isDone() && reachability.isUnreachableForMajority()) {
+      logger.warn(
+          "Most voters cannot reach rpc_address={}; transferring leadership", context.ownAddress());
+      leadershipTransfer =
+          membership
+              .transferLeadership(Optional.empty())
+              .handleAsync(
+                  (_, _) -> null,
+                  CompletableFuture.delayedExecutor(
+                      MIN_TRANSFER_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
     }
   }
 
@@ -210,6 +260,7 @@ final class RunningJournal implements AutoCloseable {
   /** Stops Raft. A leader first tells the most up-to-date follower to start an election. */
   @Override
   public void close() {
+    watchdog.close();
     node.shutdown();
     membership.close();
     requestHandler.close();
@@ -223,12 +274,15 @@ final class RunningJournal implements AutoCloseable {
   private NodeOptions createNodeOptions() {
     NodeOptions options =
         new MemberOptions(
-            new RaftRequestSender(context, node, state, snapshots, preVoteArbiter), electionTimer);
+            new RaftRequestSender(
+                context, node, state, snapshots, preVoteArbiter, watchdog, reachability),
+            electionTimer);
     options.setServiceFactory(new TrackedStorageFactory(state));
     options.setLogUri(context.directory().logDirectory().toString());
     options.setSnapshotUri(context.directory().snapshotsDirectory().toString());
     options.setInitialConf(
         JRaftUtils.getConfiguration(String.join(",", state.getMember().getInitialVotersList())));
+    options.setFilterBeforeCopyRemote(true); // See ResumableSnapshotStorage.
     options.setSnapshotIntervalSecs(0); // SnapshotManager decides.
     options.setRpcDefaultTimeout(Math.toIntExact(REQUEST_TIMEOUT.toMillis()));
     options.setRpcInstallSnapshotTimeout(Math.toIntExact(SNAPSHOT_TRANSFER_TIMEOUT.toMillis()));

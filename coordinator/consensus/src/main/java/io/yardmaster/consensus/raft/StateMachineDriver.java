@@ -30,6 +30,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private final DurableState state;
   private final SnapshotManager snapshots;
   private final LeadershipTracker leadership;
+  private final MemberWatchdog watchdog;
   private final Consumer<Throwable> fatalErrorHandler;
   private boolean identityProposed;
 
@@ -52,7 +53,9 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       DurableState state,
       SnapshotManager snapshots,
       LeadershipTracker leadership,
+      MemberWatchdog watchdog,
       Consumer<Throwable> fatalErrorHandler) {
+    this.watchdog = watchdog;
     this.stateMachine = stateMachine;
     this.member = member;
     this.state = state;
@@ -65,11 +68,14 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   public void onApply(Iterator entries) {
     try {
       for (; entries.hasNext(); entries.next()) {
+        watchdog.recordApplyStart(entries.getIndex());
         applyEntry(entries);
       }
     } catch (RuntimeException | Error e) {
       fatalErrorHandler.accept(e);
       throw e;
+    } finally {
+      watchdog.recordApplyEnd();
     }
   }
 

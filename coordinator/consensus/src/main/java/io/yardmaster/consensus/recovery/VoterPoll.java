@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.yardmaster.common.Epochs;
 import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberState;
@@ -83,11 +84,11 @@ record VoterPoll(
   /** Returns the addresses of the voters, except those whose removal an answer shows committed. */
   Set<String> getVoterAddresses() {
     long committedIndex =
-        statesByAddress.values().stream()
+        streamStatesOfLatestFork()
             .mapToLong(state -> state.getCommittedVoters().getIndex())
             .max()
             .orElse(0);
-    return statesByAddress.values().stream()
+    return streamStatesOfLatestFork()
         .flatMap(state -> listVoterSets(state).stream())
         .filter(voters -> voters.getIndex() >= committedIndex)
         .flatMap(voters -> voters.getPeerIdsList().stream())
@@ -125,10 +126,11 @@ record VoterPoll(
   boolean hasMajorityLostData() {
     LogPosition floor = getLogFloor();
     if (getVoterAddresses().equals(Set.of(ownAddress))
-        && statesByAddress.values().stream()
+        && streamStatesOfLatestFork()
             .anyMatch(
                 state ->
-                    state.getCommittedVoters().getIndex() > floor.getIndex()
+                    Epochs.countForcedRecoveries(floor.getTerm(), state.getLastLog().getTerm()) > 0
+                        || state.getCommittedVoters().getIndex() > floor.getIndex()
                         || LogPositions.isBehind(floor, state.getLastLogAtStart()))) {
       return true; // An observer has applied, or may have before its restart, more than the only
       // voter holds.
@@ -198,6 +200,20 @@ record VoterPoll(
           }
         });
     return new VoterPoll(ownAddress, mergedStates, next.foreignStates, configuredPeers);
+  }
+
+  /**
+   * Omits the logs that end before the latest forced recovery, which may have reused their indexes.
+   */
+  private Stream<MemberState> streamStatesOfLatestFork() {
+    long latestTerm =
+        statesByAddress.values().stream()
+            .mapToLong(state -> state.getLastLog().getTerm())
+            .max()
+            .orElse(0);
+    return statesByAddress.values().stream()
+        .filter(
+            state -> Epochs.countForcedRecoveries(state.getLastLog().getTerm(), latestTerm) == 0);
   }
 
   private Stream<MemberState> streamVoterStates() {

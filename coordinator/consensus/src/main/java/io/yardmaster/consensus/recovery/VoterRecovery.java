@@ -161,10 +161,23 @@ public final class VoterRecovery {
     replacedJournalCheck.checkJournal(peers);
   }
 
-  /** Clears what only a recovering member needs. Call it while the member is not recovering. */
-  public void clearRecoveryState() throws IOException {
+  /**
+   * Starts a forced recovery if an operator has ordered one. Call it on a leader that awaits it.
+   */
+  public void acceptLossIfForced(LongConsumer termRaiser) throws IOException {
+    if (Files.deleteIfExists(directory.overrideFile())) {
+      termRaiser.accept(Epochs.getForcedRecoveryTerm(state.getMember().getTerm(), Instant.now()));
+    }
+  }
+
+  /**
+   * Clears what only a recovering member needs. Call it while the member is not recovering.
+   *
+   * @param unconfirmed whether {@link #acceptLossIfForced} may still need an unused order
+   */
+  public void clearRecoveryState(boolean unconfirmed) throws IOException {
     waitReason = "";
-    if (Files.exists(directory.overrideFile())) {
+    if ((forcedTerm != 0 || !unconfirmed) && Files.exists(directory.overrideFile())) {
       Files.delete(directory.overrideFile());
       logger.info("Removed the force-recovery order, because this coordinator is not recovering");
     }

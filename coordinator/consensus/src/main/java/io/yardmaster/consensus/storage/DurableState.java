@@ -31,6 +31,7 @@ public final class DurableState {
   private final Object memberFileLock = new Object();
   private volatile MemberRecord member;
   private volatile long latestTerm;
+  private volatile boolean storingMember;
   private @Nullable LogPosition logFloor;
   private @Nullable LogPosition lastLogBeforeLoss;
   private LogPosition lastLogAtStart;
@@ -91,10 +92,20 @@ public final class DurableState {
       update.accept(builder);
       MemberRecord updatedMember = builder.build();
       latestTerm = updatedMember.getTerm();
-      ChecksummedFiles.overwriteMessage(memberFile, updatedMember);
+      storingMember = true;
+      try {
+        ChecksummedFiles.overwriteMessage(memberFile, updatedMember);
+      } finally {
+        storingMember = false;
+      }
       member = updatedMember;
       updateWatermark();
     }
+  }
+
+  /** Returns whether {@link #updateMember} is waiting for the disk. */
+  public boolean isStoringMember() {
+    return storingMember;
   }
 
   /** Returns whether a term after {@code term} has been stored, or is waiting for the disk. */
@@ -121,6 +132,7 @@ public final class DurableState {
         JournalDescriptor.newBuilder()
             .setIdentityCommitted(committedIdentity.isPresent())
             .setLastLog(log.getLastPosition())
+            .setLastTermStart(log.getLastTermStart())
             .setSnapshotIndex(log.getSnapshotIndex());
     committedIdentity.or(log::getFirstIdentity).ifPresent(journal::setIdentity);
     return journal.build();

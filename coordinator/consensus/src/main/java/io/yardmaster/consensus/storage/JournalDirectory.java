@@ -55,6 +55,13 @@ public record JournalDirectory(Path root) {
     return root.resolve("diverged");
   }
 
+  /**
+   * Returns the file that exists from a start without a watermark until a master's confirmation.
+   */
+  public Path unconfirmedMarkerFile() {
+    return root.resolve("unconfirmed");
+  }
+
   public Optional<SnapshotDirectory> findLatestSnapshot() throws IOException {
     if (Files.notExists(snapshotsDirectory())) {
       return Optional.empty();

@@ -19,6 +19,7 @@ final class LogSummary {
   private final NavigableMap<Long, PeerSets> peerSetsByIndex = new TreeMap<>();
   private LogPosition snapshotPosition = LogPositions.START;
   private LogPosition lastEntryPosition = LogPositions.START;
+  private LogPosition lastTermStart = LogPositions.START;
   private Optional<JournalIdentity> firstIdentity = Optional.empty();
 
   LogSummary(List<String> initialVoters) {
@@ -36,6 +37,9 @@ final class LogSummary {
 
   void addEntry(LogEntry entry) {
     lastEntryPosition = LogPositions.of(entry);
+    if (lastEntryPosition.getTerm() != lastTermStart.getTerm()) {
+      lastTermStart = lastEntryPosition;
+    }
     if (firstIdentity.isEmpty()) {
       firstIdentity =
           JournalIdentities.parseEntry(
@@ -59,6 +63,11 @@ final class LogSummary {
 
   Optional<JournalIdentity> getFirstIdentity() {
     return firstIdentity;
+  }
+
+  /** Returns the first added entry that has the term of the last added one. */
+  LogPosition getLastTermStart() {
+    return lastTermStart;
   }
 
   LogPosition getSnapshotPosition() {

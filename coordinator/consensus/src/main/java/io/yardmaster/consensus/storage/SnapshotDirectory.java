@@ -1,9 +1,11 @@
 package io.yardmaster.consensus.storage;
 
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -38,13 +40,14 @@ public record SnapshotDirectory(Path directory) {
   }
 
   /**
-   * Makes the state machine's files durable, writes the manifest, and returns all file names.
+   * Makes the state machine's files durable, writes the manifest, and returns the library's file
+   * table.
    *
    * <p>A hard link to a file of {@code previous} keeps its checksum. That saves reading most of the
    * label index, and does not certify a file that has been damaged since. Any other file must pass
    * the checks of {@code stateMachine}, after its checksum has been computed.
    */
-  public Set<String> sealFiles(
+  public Map<String, LocalFileMeta> sealFiles(
       SnapshotMeta meta,
       Optional<JournalIdentity> identity,
       SnapshotDirectory previous,
@@ -60,7 +63,7 @@ public record SnapshotDirectory(Path directory) {
   }
 
   /** Like {@link #sealFiles}, with {@code verifier} checking each new file. */
-  public Set<String> sealVerifiedFiles(
+  public Map<String, LocalFileMeta> sealVerifiedFiles(
       SnapshotMeta meta,
       Optional<JournalIdentity> identity,
       SnapshotDirectory previous,
@@ -87,7 +90,17 @@ public record SnapshotDirectory(Path directory) {
     syncFiles();
     SnapshotManifest manifest = builder.build();
     ChecksummedFiles.writeMessage(directory.resolve(MANIFEST_NAME), manifest);
-    return listFileNames(manifest);
+    return createFileTable(manifest);
+  }
+
+  /** The manifest has no checksum in the table, so every copy fetches it. */
+  private static Map<String, LocalFileMeta> createFileTable(SnapshotManifest manifest) {
+    return Maps.toMap(
+        listFileNames(manifest),
+        name ->
+            name.equals(MANIFEST_NAME)
+                ? LocalFileMeta.getDefaultInstance()
+                : createFileMeta(manifest.getChecksumsOrThrow(name)));
   }
 
   /** Makes every file and subdirectory durable. */
@@ -115,7 +128,15 @@ public record SnapshotDirectory(Path directory) {
     LocalSnapshotPbMeta table = readFileTable(tableFile);
     Set<String> listedNames =
         table.getFilesList().stream().map(file -> file.getName()).collect(Collectors.toSet());
-    if (!table.getMeta().equals(meta) || !listedNames.equals(listFileNames(manifest))) {
+    Map<String, LocalFileMeta> expectedTable = createFileTable(manifest);
+    // An earlier release listed no checksums.
+    if (!table.getMeta().equals(meta)
+        || !listedNames.equals(expectedTable.keySet())
+        || table.getFilesList().stream()
+            .anyMatch(
+                file ->
+                    file.getMeta().getSerializedSize() > 0
+                        && !file.getMeta().equals(expectedTable.get(file.getName())))) {
       throw new DamagedFileException(tableFile, "it differs from the manifest");
     }
     return meta;
@@ -202,7 +223,11 @@ public record SnapshotDirectory(Path directory) {
     return Sets.union(manifest.getChecksumsMap().keySet(), Set.of(MANIFEST_NAME));
   }
 
-  private static int computeChecksum(Path file) throws IOException {
+  static LocalFileMeta createFileMeta(int checksum) {
+    return LocalFileMeta.newBuilder().setChecksum(Integer.toHexString(checksum)).build();
+  }
+
+  static int computeChecksum(Path file) throws IOException {
     return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt();
   }
 }

@@ -1,9 +1,12 @@
 package io.yardmaster.consensus.storage;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.nio.file.Path;
 
 /** Gives the Raft library storage that reports to one {@link DurableState}. */
 public final class TrackedStorageFactory extends DefaultJRaftServiceFactory {
@@ -21,5 +24,11 @@ public final class TrackedStorageFactory extends DefaultJRaftServiceFactory {
   @Override
   public RaftMetaStorage createRaftMetaStorage(String path, RaftOptions options) {
     return new TrackedMetaStorage(state);
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new ResumableSnapshotStorage(
+        Path.of(options.getSnapshotUri()), options.getRaftOptions());
   }
 }

@@ -7,6 +7,7 @@ import io.yardmaster.consensus.MemberRole;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,43 @@ class ForcedRecoveryTest extends JournalFixture {
     assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
     observer.kill();
     observer.start();
+    assertNothingLost();
+    assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
+  }
+
+  @Test
+  @Tag("long")
+  void observerStopsIfDiscardedEntriesAreBehindItsTruncatedLog() throws IOException {
+    TestMember voter = startCluster(1);
+    // More than the leader sends before the first reply.
+    appendLines(40_000);
+    settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "20");
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    for (int i = 0; i < 4; i++) {
+      appendUntilNextSnapshot(observer);
+    }
+
+    forceOldDisks(List.of(voter));
+
+    waitUntil("the observer stops", observer.getFatalError()::isDone);
+    assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
+  }
+
+  @Test
+  void restartedObserverOfOnlyVoterAppliesLogShorterThanItsOwn() throws IOException {
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.backUpDisk();
+    appendLines(20);
+    assertNothingLost();
+    observer.kill();
+    forceOldDisks(List.of(voter));
+
+    observer.start();
+
     assertNothingLost();
     assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
   }

@@ -195,6 +195,7 @@ class JournalBenchmark {
       RaftJournal<Long> journal =
           RaftJournal.start(
               settings, new MemberProcess(), transport, transport, registry, System.out::println);
+      TestMember.confirmAtLeaderStart(journal);
       for (String line; (line = IO.readln()) != null; ) {
         List<String> words = Splitter.on(' ').splitToList(line);
         journal.awaitReadBarrier().join();

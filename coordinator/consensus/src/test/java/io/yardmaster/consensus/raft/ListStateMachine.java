@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps every entry as a line of text; an entry's outcome is the number of lines. */
 final class ListStateMachine implements JournalStateMachine<Integer> {
@@ -21,6 +22,7 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
   private final List<String> lines = new ArrayList<>();
   private final Path sharedFile;
   private final int formatVersion;
+  private volatile CompletableFuture<Void> applyGate = CompletableFuture.allOf();
 
   /** If {@code sharedFile} exists, every snapshot has a hard link to it. */
   ListStateMachine(Path sharedFile, int formatVersion) {
@@ -32,8 +34,15 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
     return List.copyOf(lines);
   }
 
+  /** Blocks the apply thread until the result is completed. */
+  CompletableFuture<Void> blockApplyThread() {
+    applyGate = new CompletableFuture<>();
+    return applyGate;
+  }
+
   @Override
   public synchronized Integer apply(long index, long term, ByteBuffer entry) {
+    applyGate.join();
     lines.add(UTF_8.decode(entry).toString());
     return lines.size();
   }

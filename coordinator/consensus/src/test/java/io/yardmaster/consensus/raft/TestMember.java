@@ -16,6 +16,9 @@ import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.JournalStateMachine;
 import io.yardmaster.consensus.JournalStatus;
 import io.yardmaster.consensus.Leader;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import io.yardmaster.rpc.PeerClient;
 import io.yardmaster.rpc.PeerTrafficClass;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.FileUtils;
@@ -52,7 +56,10 @@ final class TestMember implements PeerClient {
   private final Map<String, Duration> replicationDelays = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final AtomicInteger sentSnapshotCount = new AtomicInteger();
+  private final List<String> copiedFileNames = new CopyOnWriteArrayList<>();
+  private volatile int maxCopiedFileCount = Integer.MAX_VALUE;
   private Settings settings;
+  private boolean confirmsJournal = true;
   private int formatVersion = JournalStateMachine.FIRST_FORMAT_VERSION;
   private NettyTransport transport;
   private volatile boolean running;
@@ -91,6 +98,25 @@ final class TestMember implements PeerClient {
     running = true;
     journal =
         RaftJournal.start(settings, stateMachine, this, transport, registry, fatalError::complete);
+    if (confirmsJournal) {
+      confirmAtLeaderStart(journal);
+    }
+  }
+
+  /** Stands in for a master that finds no lost entry on the storage nodes. */
+  static void confirmAtLeaderStart(MetadataJournal<?> journal) {
+    journal.addListener(
+        new LeadershipListener() {
+          @Override
+          public void onLeaderStart(long term) {
+            journal.findPendingConfirmation().ifPresent(PendingConfirmation::confirmJournal);
+          }
+        });
+  }
+
+  /** From the next start on, leaves a pending confirmation to the test. */
+  void disableConfirmation() {
+    confirmsJournal = false;
   }
 
   /** Stops the member without a message to the others. */
@@ -143,6 +169,19 @@ final class TestMember implements PeerClient {
   /** Holds this member's requests for snapshot files until {@link #healNetwork}. */
   void holdSnapshotCopy() {
     snapshotCopyGate = new CompletableFuture<>();
+  }
+
+  /** Fails this member's requests for snapshot files once it has sent {@code fileCount}. */
+  void limitCopiedFiles(int fileCount) {
+    maxCopiedFileCount = fileCount;
+  }
+
+  List<String> getCopiedFileNames() {
+    return List.copyOf(copiedFileNames);
+  }
+
+  ListStateMachine getStateMachine() {
+    return stateMachine;
   }
 
   int getSentSnapshotCount() {
@@ -207,7 +246,11 @@ final class TestMember implements PeerClient {
     if (request instanceof InstallSnapshotRequest) {
       sentSnapshotCount.incrementAndGet();
     }
-    if (request instanceof GetFileRequest) {
+    if (request instanceof GetFileRequest file) {
+      if (copiedFileNames.size() >= maxCopiedFileCount) {
+        return CompletableFuture.failedFuture(new RpcException(Reason.CONNECTION_LOST, "limit"));
+      }
+      copiedFileNames.add(file.getFilename());
       return snapshotCopyGate.thenCompose(_ -> transport.call(target, method, request, timeout));
     }
     if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {

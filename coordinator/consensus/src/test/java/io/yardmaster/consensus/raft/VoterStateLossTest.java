@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +121,30 @@ class VoterStateLossTest extends JournalFixture {
     leader.start();
 
     assertNothingLost();
+  }
+
+  @Test
+  void voterWithDamagedCopyOfMembershipRecovers() throws IOException {
+    TestMember victim = listOthers(startCluster(3)).getFirst();
+    appendLines(10);
+    assertNothingLost();
+    // A restart flushes the write-ahead log into one table file for each column family.
+    victim.kill();
+    victim.start();
+    assertNothingLost();
+    victim.kill();
+    for (Path file : listFiles(victim.journalDirectory.logDirectory(), "*.sst")) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (new String(bytes, UTF_8).contains("Configuration")) {
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+
+    victim.start();
+
+    assertNothingLost();
+    assertThat(listFiles(victim.journalDirectory.root(), "damaged-*")).hasSize(1);
   }
 
   @Test

@@ -66,6 +66,11 @@ record StubJournal(MetadataStateMachine stateMachine) implements MetadataJournal
     return refuseChange();
   }
 
+  @Override
+  public void stopDivergedMember(String reason) {
+    throw new IllegalStateException(reason);
+  }
+
   private static CompletableFuture<Void> refuseChange() {
     return CompletableFuture.failedFuture(
         new UnsupportedOperationException("The warm-up's journal has no members"));

@@ -150,6 +150,11 @@ public final class JournalMember implements MetadataJournal<AppliedEntry> {
     return new JournalStatus(state, knownTerm, appliedIndex, "");
   }
 
+  @Override
+  public void stopDivergedMember(String reason) {
+    process.kill();
+  }
+
   static YardmasterException createNotMasterFailure() {
     return new YardmasterException(ErrorCode.NOT_MASTER, "No majority confirms the leader");
   }

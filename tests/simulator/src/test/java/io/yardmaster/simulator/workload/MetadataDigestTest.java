@@ -25,6 +25,26 @@ class MetadataDigestTest extends ScriptedFixture {
   }
 
   @Test
+  void stopsTheCoordinatorThatDiffersFromAMajority() {
+    CoordinatorHost diverged =
+        cluster.getCoordinators().reversed().stream()
+            .filter(host -> !host.equals(cluster.getMaster()))
+            .findFirst()
+            .orElseThrow();
+    applyUnjournaledEntry(diverged);
+
+    scheduler.runFor(Duration.ofSeconds(30));
+    var _ = startLoad(getServices(), /* twoPhase= */ false);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(cluster.getCoordinators())
+        .filteredOn(host -> !host.getProcess().isRunning())
+        .containsExactly(diverged);
+    diverged.startIfDead();
+    assertThat(loadInNextSampleInterval().getRepair().getAlertsList()).isEmpty();
+  }
+
+  @Test
   void alertsUntilADivergedCoordinatorHasReplayedTheJournalAgain() {
     CoordinatorHost follower =
         cluster.getCoordinators().stream()

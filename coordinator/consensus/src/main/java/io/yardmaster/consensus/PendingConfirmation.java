@@ -1,0 +1,13 @@
+package io.yardmaster.consensus;
+
+/**
+ * A leader's open question whether the journal has lost entries that no member knows of, as when a
+ * majority of the voters reboot with old disks. No read barrier passes until it is confirmed.
+ */
+public interface PendingConfirmation {
+  /** Nothing outside the journal shows a lost entry, or an operator has accepted the loss. */
+  void confirmJournal();
+
+  /** Makes this leader wait for {@code force-recovery}. {@code evidence} is for the operator. */
+  void reportLoss(String evidence);
+}

@@ -1,0 +1,94 @@
+package io.yardmaster.consensus.raft;
+
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
+import io.yardmaster.consensus.LeadershipListener;
+import io.yardmaster.consensus.PendingConfirmation;
+import io.yardmaster.consensus.storage.DiskInspection;
+import io.yardmaster.consensus.storage.JournalDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether this member's journal is known to be complete. A poll of the voters cannot show that,
+ * because all their disks may be old. So a member that starts without a watermark is unconfirmed
+ * until it has confirmed the journal as the leader, or another leader has given it a read index. A
+ * candidate inherits the state with a vote, since every majority then includes it. Thread-safe.
+ */
+final class ConfirmationState implements PendingConfirmation, LeadershipListener {
+  private static final Logger logger = LoggerFactory.getLogger(ConfirmationState.class);
+
+  private final String ownAddress;
+  private final Path markerFile;
+  private volatile boolean unconfirmed;
+  private volatile String lossEvidence = "";
+  private long lastLedTerm;
+
+  ConfirmationState(String ownAddress, JournalDirectory directory) {
+    this.ownAddress = ownAddress;
+    markerFile = directory.unconfirmedMarkerFile();
+  }
+
+  /** Call it before a watermark is written. The marker needs no fsync: a reboot loses both. */
+  void recordInspection(DiskInspection disk) throws IOException {
+    if (!disk.current()) {
+      Files.write(markerFile, new byte[0]);
+    }
+    unconfirmed = Files.exists(markerFile);
+  }
+
+  void deleteMarkerIfConfirmed() throws IOException {
+    if (!unconfirmed && Files.exists(markerFile)) {
+      Files.delete(markerFile);
+    }
+  }
+
+  /** A vote that arrives after this member has started to lead was not needed for its majority. */
+  synchronized void recordUnconfirmedVote(long term) {
+    if (term > lastLedTerm) {
+      unconfirmed = true;
+    }
+  }
+
+  boolean isUnconfirmed() {
+    return unconfirmed;
+  }
+
+  boolean hasLoss() {
+    return unconfirmed && !lossEvidence.isEmpty();
+  }
+
+  void checkConfirmed() {
+    if (unconfirmed) {
+      throw new YardmasterException(ErrorCode.UNAVAILABLE, describeWait());
+    }
+  }
+
+  String describeWait() {
+    String evidence = lossEvidence;
+    return evidence.isEmpty()
+        ? "Comparing the journal with the storage nodes, because voters have rebooted or lost files."
+        : "The journal has lost committed entries: %s. Restore the current disks of all voters; otherwise 'yardmaster force-recovery --config FILE' on the coordinator at %s continues without those entries."
+            .formatted(evidence, ownAddress);
+  }
+
+  @Override
+  public void confirmJournal() {
+    unconfirmed = false;
+  }
+
+  @Override
+  public void reportLoss(String evidence) {
+    lossEvidence = evidence;
+    logger.error(describeWait());
+  }
+
+  @Override
+  public synchronized void onLeaderStart(long term) {
+    lastLedTerm = term;
+    lossEvidence = "";
+  }
+}

@@ -1,0 +1,117 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.cli.cluster.Directories;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.consensus.raft.JournalAdministration;
+import io.yardmaster.testing.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The only voter returns with a copy of its disk that lacks an acknowledged load. */
+@Tag("long")
+class OutdatedJournalTest {
+  private static final String COUNT_QUERY = "SELECT COUNT(*) FROM t";
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private Member voter;
+  private IssueDatabase database;
+
+  @BeforeEach
+  void startCluster() {
+    cluster =
+        TestCluster.builder()
+            .setCoordinatorCount(1)
+            .setNodeCount(1)
+            .putCoordinatorSetting("watermark_directory", directory.resolve("watermark").toString())
+            .start();
+    voter = cluster.getCluster().getCoordinators().getFirst();
+    database = IssueDatabase.create(voter.client(), defineTable("t"));
+    database.loadRows("t", "1");
+    cluster.getCluster().getProcess(voter).pause();
+    Directories.copyTree(voter.dataDirectory(), directory.resolve("old-disk"));
+    Directories.copyTree(directory.resolve("watermark"), directory.resolve("old-watermark"));
+    cluster.getCluster().getProcess(voter).resume();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t, false, has version=3", "u, false, has version=2", "t, true, has epoch="})
+  void waitsForOperatorAfterReboot(
+      String table, boolean rebootsWithCurrentDisk, String expectedEvidence) {
+    database.executeSql(defineTable("u"));
+    database.loadRows(table, "2");
+    if (rebootsWithCurrentDisk) {
+      cluster.getCluster().kill();
+      Directories.deleteTree(directory.resolve("watermark"));
+      cluster.getCluster().start();
+      assertThat(database.executeSql(COUNT_QUERY)).containsExactly("2");
+    }
+    restoreOldDisk();
+
+    cluster.getCluster().startMember(voter);
+
+    assertThat(waitForDecision()).contains(expectedEvidence);
+    assertThat(database.isAccepted(COUNT_QUERY)).isFalse();
+    JournalAdministration.forceRecovery(voter.dataDirectory());
+    Polling.requireWithin(
+        IssueDatabase.TIMEOUT, "a new table", () -> database.isAccepted(defineTable("v")));
+    database.loadRows("v", "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RA6: a voter that is reverted with its memory sees no reason to ask the nodes",
+      withExceptions = KnownIssueError.class)
+  void waitsForOperatorIfWatermarkIsRevertedToo() {
+    database.loadRows("t", "2");
+    restoreOldDisk();
+    Directories.copyTree(directory.resolve("old-watermark"), directory.resolve("watermark"));
+
+    cluster.getCluster().startMember(voter);
+
+    var _ = waitForDecision();
+    assertCorrectBehavior(() -> assertThat(database.trySql(COUNT_QUERY)).doesNotContain("1"));
+  }
+
+  private void restoreOldDisk() {
+    cluster.destroyDisk(voter);
+    Directories.deleteTree(directory.resolve("watermark"));
+    Directories.copyTree(directory.resolve("old-disk"), voter.dataDirectory());
+  }
+
+  /** Returns the voter's health once it is the master or waits for the operator. */
+  private String waitForDecision() {
+    Polling.requireWithin(
+        IssueDatabase.TIMEOUT,
+        "the voter's decision",
+        () ->
+            voter.client().fetchHealth().isAvailable()
+                && fetchHealthText().matches("(?s).*(LEADER|force-recovery).*"));
+    return fetchHealthText();
+  }
+
+  private String fetchHealthText() {
+    return voter.client().fetchText("/api/health", IssueDatabase.TIMEOUT);
+  }
+
+  private static String defineTable(String name) {
+    return "CREATE TABLE %s (k INT) DUPLICATE KEY(k)%s PROPERTIES ('replication_num' = '1')"
+        .formatted(name, IssueDatabase.ONE_BUCKET);
+  }
+}
