@@ -1,6 +1,5 @@
 package io.yardmaster.benchmark;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.yardmaster.benchmark.driver.Driver;
 import io.yardmaster.benchmark.driver.Traffic;
@@ -183,7 +182,7 @@ final class Benchmark implements AutoCloseable {
         Stream.of(MemberKind.values()).flatMap(kind -> local.listProcesses(kind).stream()).toList();
     report.putSection("query_costs", QueryCosts.measure(driver, new ResourceMeter(() -> members)));
     int violationCount = checkAnswers(report, List.of());
-    printReport(report, Map.of());
+    printReport(report);
     return violationCount;
   }
 
@@ -212,10 +211,9 @@ final class Benchmark implements AutoCloseable {
     Timeline timeline = measureTraffic(script, shape, report);
     int violationCount =
         checkAnswers(report, script.verifyNodes(report, !options.skipsReplicaAudit));
-    printReport(
-        report,
-        ImmutableMap.of(
-            "timeline", timeline.seconds(), "coordinator_timeline", timeline.coordinatorSamples()));
+    report.putFileSection("timeline", timeline.seconds());
+    report.putFileSection("coordinator_timeline", timeline.coordinatorSamples());
+    printReport(report);
     return violationCount;
   }
 
@@ -229,17 +227,19 @@ final class Benchmark implements AutoCloseable {
     report.putSection("answers_verified", check.verifiedCount());
     report.putSection("answers_undecided", check.undecidedCount());
     report.putSection("violations", check.violations().size());
+    if (!check.violations().isEmpty()) {
+      report.putFileSection("violation_details", check.violations());
+    }
     return check.violations().size();
   }
 
-  /** Only the output file gets {@code fileSections}. */
-  private void printReport(Report report, Map<String, Object> fileSections) throws IOException {
+  private void printReport(Report report) throws IOException {
     System.out.println(report.formatJson());
     if (outputFile.isPresent()) {
-      fileSections.forEach(report::putSection);
+
       Files.writeString(
           outputFile.get(),
-          report.formatJson() + "\n",
+          report.formatFileJson() + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }

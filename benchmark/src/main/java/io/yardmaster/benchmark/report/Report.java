@@ -33,6 +33,7 @@ public final class Report {
                   .addSerializer(Double.class, new RoundingSerializer()));
 
   private final Map<String, Object> sections = new LinkedHashMap<>();
+  private final Map<String, Object> fileSections = new LinkedHashMap<>();
 
   /** Writes three decimals, and infinity as the string {@code "Infinity"}. */
   private static final class RoundingSerializer extends JsonSerializer<Double> {
@@ -45,6 +46,11 @@ public final class Report {
 
   public void putSection(String name, Object value) {
     sections.put(name, value);
+  }
+
+  /** Adds a section that only {@link #formatFileJson} includes. */
+  public void putFileSection(String name, Object value) {
+    fileSections.put(name, value);
   }
 
   /** Adds the figures of the requests, and of the nodes' {@code samples} during them. */
@@ -123,6 +129,16 @@ public final class Report {
   }
 
   public String formatJson() {
+    return formatSections(sections);
+  }
+
+  public String formatFileJson() {
+    Map<String, Object> allSections = new LinkedHashMap<>(sections);
+    allSections.putAll(fileSections);
+    return formatSections(allSections);
+  }
+
+  private static String formatSections(Map<String, Object> sections) {
     try {
       return JSON.writeValueAsString(sections);
     } catch (JsonProcessingException e) {
