@@ -13,6 +13,12 @@ product of the two lengths exceeds 2^34, which is 16 KiB in 1 MiB.
 
 **Test.** `ExpressionLimitTest.refusesExcessiveQuery` and `HeapExhaustionTest.endsStringSearchWithItsQuery`.
 
-**Remaining.** This is a partial fix. A search just below the limit takes seconds for each row. Regular expressions over long stored
-strings, and searches whose pattern comes from another such search, have no check. Plans below 8 MiB and the expressions of loads still take
-no share of `expression_memory`, and each coordinator has its own.
+**Second fix.** Searches that no check on a node can bound run on the coordinator: a regular expression of over 1,024 states, a
+`regexp_replace` whose pattern may read the rest of the text for each match, such as `a(.*b)?`, and a search for the result of another
+search. There, `RegexpDryRun` first runs such a regular expression interruptibly, so that it ends with its query. A limit on lengths would
+have refused ordinary patterns over long texts. The rows of these queries pass through one coordinator, and a long text is searched twice.
+`InterruptibleFunctionsTest` shows it.
+
+**Remaining.** A search can still outlive its query for a bounded time: by seconds for each MiB of a node's current batch, and on a
+coordinator by the length of its dry run. Plans below 8 MiB and the expressions of loads take no share of `expression_memory`, and each
+coordinator has its own; no run has shown an exit from that.

@@ -6,6 +6,9 @@
 
 **Cause.** As in [SQL-17](sql-17.md), the domain had surplus values.
 
-**Fix.** That fix. The record's other points (long string fragments, paced scans and slow HTTP replies) are not covered by it.
+**Fix.** That fix. An HTTP reply is no longer cut off by `http_idle_timeout` while the client keeps reading it. The record's other two points
+are limits of the frozen node that docs/limits.md states: a fragment's memory, and a `stale_rowset_retention` below its default.
 
-**Test.** `repeated-relations.test`.
+**Cost.** A client that stops reading a reply is disconnected after up to three times `http_idle_timeout`.
+
+**Test.** `repeated-relations.test` and `HttpServerTest.appliesIdleTimeoutOnlyToAReplyWithoutProgress`.

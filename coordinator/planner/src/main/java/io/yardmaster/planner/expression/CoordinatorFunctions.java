@@ -34,6 +34,10 @@ public final class CoordinatorFunctions {
   public static boolean needsCoordinator(@Nullable Expr expression) {
     return expression != null
         && Expressions.containsNode(
-            expression, node -> node instanceof Expr.Call call && NAMES.contains(call.function()));
+            expression,
+            node ->
+                node instanceof Expr.Call call
+                    && (NAMES.contains(call.function())
+                        || ExpressionGuards.isUncheckableSearch(call)));
   }
 }

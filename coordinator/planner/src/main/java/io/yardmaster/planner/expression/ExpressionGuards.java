@@ -31,7 +31,29 @@ public final class ExpressionGuards {
   /** A few repetitions are common, and cannot make a row much wider than a frame. */
   private static final int MAX_UNCHECKED_REPETITION_COUNT = 8;
 
+  /** A regular expression of this size can be searched in any string, in some seconds at worst. */
+  private static final long MAX_UNCHECKED_STATE_COUNT = 1 << 10;
+
   private ExpressionGuards() {}
+
+  /** Returns whether {@code call} may search for minutes, and no check on a node can tell. */
+  static boolean isUncheckableSearch(Expr.Call call) {
+    if (call.function().startsWith("regexp_")) {
+      return call.arguments().get(1) instanceof Expr.Constant(_, String pattern)
+          && isSlowRegexp(call.function(), pattern);
+    }
+    return isUnboundedSearch(call)
+        && containsUnboundedSearch(call.arguments().get(getPatternIndex(call)));
+  }
+
+  static boolean isSlowRegexp(String function, String pattern) {
+    return RegexpSize.boundStateCount(pattern) > MAX_UNCHECKED_STATE_COUNT
+        || (function.equals("regexp_replace") && RegexpSize.mayRescanText(pattern));
+  }
+
+  private static int getPatternIndex(Expr.Call search) {
+    return search.function().equals("locate") ? 0 : 1;
+  }
 
   /** Encodes {@code expression} for a storage node, which cannot interrupt a search. */
   public static Expression encodeForNode(Expr expression) {
@@ -68,7 +90,7 @@ public final class ExpressionGuards {
       return guarded;
     }
     // The check repeats the arguments, so in nested searches it would grow exponentially.
-    int patternIndex = call.function().equals("locate") ? 0 : 1;
+    int patternIndex = getPatternIndex(call);
     Expr pattern = call.arguments().get(patternIndex);
     Expr text = call.arguments().get(1 - patternIndex);
     if (containsUnboundedSearch(pattern)) {

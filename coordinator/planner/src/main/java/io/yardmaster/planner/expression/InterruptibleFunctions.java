@@ -98,6 +98,12 @@ public final class InterruptibleFunctions {
       return search.evaluate(arguments);
     }
     if (rowCount == 1) {
+      if (call.function().startsWith("regexp_")) {
+        RegexpDryRun.runSlowSearch(
+            call.function(),
+            arguments.getColumn(0).getString(0),
+            arguments.getColumn(1).getString(0));
+      }
       return RequestControl.callIsolated(() -> search.evaluate(arguments));
     }
     VectorBuilder result = VectorBuilder.createBounded(call.type(), rowCount);

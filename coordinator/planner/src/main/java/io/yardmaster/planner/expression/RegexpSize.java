@@ -3,6 +3,7 @@ package io.yardmaster.planner.expression;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.regex.Pattern;
 
 /**
  * Bounds the states of a compiled regular expression, with which its time and memory grow, and the
@@ -11,6 +12,9 @@ import java.util.Deque;
 public final class RegexpSize {
   /** The engine refuses a regular expression that is longer with its repetitions written out. */
   public static final int MAX_STATE_COUNT = 10_000;
+
+  /** Excludes the tokens after which a repetition could apply to the anchor. */
+  private static final Pattern START_ANCHOR = Pattern.compile("\\^(?![*?{+]|\\(\\?[^:]|\\\\Q)");
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher FLAG = CharMatcher.anyOf("imsU-");
@@ -23,11 +27,18 @@ public final class RegexpSize {
     long atomMinLength;
     long minLengthOfEarlierBranches = MAX_STATE_COUNT;
 
+    /** A loop is a repetition without a maximum. */
+    int loopCount;
+
+    boolean atomHasLoop;
+    int branchCount;
+
     void addAtom(long newStateCount, long newMinLength) {
       stateCount += atomStateCount;
       minLength += atomMinLength;
       atomStateCount = newStateCount;
       atomMinLength = newMinLength;
+      atomHasLoop = false;
     }
 
     /** Each optional copy takes one more state. */
@@ -41,6 +52,7 @@ public final class RegexpSize {
       addAtom(1, 0);
       minLengthOfEarlierBranches = Math.min(minLengthOfEarlierBranches, minLength);
       minLength = 0;
+      branchCount++;
     }
   }
 
@@ -49,15 +61,22 @@ public final class RegexpSize {
   private Group group = new Group();
   private int index;
 
+  /** Whether a match can bypass a loop, or a part of one. */
+  private boolean hasOptionalLoop;
+
+  /** A first branch that starts with ^ is tried only once for each text. */
+  private boolean isInAnchoredBranch;
+
   private RegexpSize(String regexp) {
     this.regexp = regexp;
+    isInAnchoredBranch = START_ANCHOR.matcher(regexp).lookingAt();
     while (index < regexp.length()) {
       readToken();
     }
     while (!enclosingGroups.isEmpty()) {
       closeGroup();
     }
-    group.endBranch();
+    endGroup();
   }
 
   public static long boundStateCount(String regexp) {
@@ -73,21 +92,57 @@ public final class RegexpSize {
         : 0;
   }
 
+  /**
+   * Returns whether finding all matches may take quadratic time. For each short match, a loop such
+   * as that of {@code a(.*b)?} can read the rest of the text in vain.
+   */
+  static boolean mayRescanText(String regexp) {
+    RegexpSize size = new RegexpSize(regexp);
+    return size.hasOptionalLoop && !size.isInAnchoredBranch;
+  }
+
   private void readToken() {
     int character = regexp.codePointAt(index);
     index += Character.charCount(character);
     switch (character) {
       case '(' -> openGroup();
       case ')' -> closeGroup();
-      case '|' -> group.endBranch();
-      case '*', '?' -> group.repeatAtom(0, 1);
-      case '+' -> group.repeatAtom(1, 1);
+      case '|' -> startBranch();
+      case '?' -> repeatAtom(0, 1);
+      case '*' -> repeatAtom(0, -1);
+      case '+' -> repeatAtom(1, -1);
       case '{' -> readRepetition();
       case '[' -> readClass();
       case '\\' -> readEscape();
       case '^', '$' -> group.addAtom(1, 0);
       default -> group.addAtom(1, 1);
     }
+  }
+
+  /** {@code maxCount} is -1 for a loop. */
+  private void repeatAtom(long minCount, long maxCount) {
+    // A loop at the end of the pattern cannot fail after it has read far.
+    boolean endsPattern =
+        enclosingGroups.isEmpty() && (index == regexp.length() || regexp.charAt(index) == '|');
+    boolean isLoop = maxCount < 0 && !endsPattern;
+    hasOptionalLoop |= group.atomHasLoop || (isLoop && group.atomStateCount > 1);
+    group.loopCount += isLoop ? 1 : 0;
+    group.repeatAtom(minCount, Math.max(1, Math.max(minCount, maxCount)));
+  }
+
+  private void startBranch() {
+    group.endBranch();
+    if (isInAnchoredBranch && enclosingGroups.isEmpty()) {
+      isInAnchoredBranch = false;
+      hasOptionalLoop = false;
+      group.branchCount = 0;
+      group.loopCount = 0;
+    }
+  }
+
+  private void endGroup() {
+    group.endBranch();
+    hasOptionalLoop |= group.branchCount > 1 && group.loopCount > 0;
   }
 
   private void openGroup() {
@@ -107,9 +162,11 @@ public final class RegexpSize {
   private void closeGroup() {
     if (!enclosingGroups.isEmpty()) {
       Group inner = group;
-      inner.endBranch();
+      endGroup();
       group = enclosingGroups.pop();
       group.addAtom(inner.stateCount + 2, inner.minLengthOfEarlierBranches);
+      group.loopCount += inner.loopCount;
+      group.atomHasLoop = inner.loopCount > 0;
     }
   }
 
@@ -118,7 +175,7 @@ public final class RegexpSize {
     long minCount = readCount();
     long maxCount = skipText(",") ? readCount() : minCount;
     if (minCount >= 0 && skipText("}")) {
-      group.repeatAtom(minCount, Math.max(1, Math.max(minCount, maxCount)));
+      repeatAtom(minCount, maxCount);
     } else {
       index = start;
       group.addAtom(1, 1);

@@ -98,6 +98,9 @@ final class SharedRelations {
   void optimizeDefinitions(RelNode root, UnaryOperator<RelNode> optimizer) {
     addUses(root);
     for (Relation relation : relations.reversed()) {
+      if (relation.filters.isEmpty()) {
+        continue; // The optimizer has removed every reference, as below LIMIT 0.
+      }
       List<Expr> conjuncts =
           relation.filters.contains(Expressions.TRUE)
               ? List.of()

@@ -44,9 +44,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A request that is on its way when the server starts to drain has this long to arrive. */
   private static final long DRAIN_GRACE_MILLIS = 250;
 
-  /** The loads that fit in one socket read of 64 KiB. Above this, the connection is closed. */
-  private static final int MAX_PIPELINE_DEPTH = 512;
-
   private enum State {
     RECEIVING,
     HANDLING,
@@ -67,24 +64,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private final Channel channel;
+  private final RequestDecoder decoder;
   private final HttpRouter router;
   private final boolean allowsKeepAlive;
   private final Runnable authenticationListener;
 
-  /** Holds at most what one socket read decodes to, because reading stops while it has entries. */
+  /** Holds the start of at most one request, because decoding stops while it has entries. */
   private final Queue<HttpObject> unprocessed = new ArrayDeque<>();
 
   private @Nullable Exchange current;
-  private int queuedRequestCount;
   private boolean draining;
   private boolean inputEnded;
 
   HttpConnection(
       Channel channel,
+      RequestDecoder decoder,
       HttpRouter router,
       boolean allowsKeepAlive,
       Runnable authenticationListener) {
     this.channel = channel;
+    this.decoder = decoder;
     this.router = router;
     this.allowsKeepAlive = allowsKeepAlive;
     this.authenticationListener = authenticationListener;
@@ -92,9 +91,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof HttpRequest && ++queuedRequestCount > MAX_PIPELINE_DEPTH) {
-      channel.close();
-    }
     unprocessed.add((HttpObject) message);
     processMessages();
   }
@@ -125,9 +121,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(message);
       }
     }
+    if (!unprocessed.isEmpty()) {
+      decoder.pauseDecoding();
+    } else if (decoder.isPaused()) {
+      // Not at once, because the decoder may be this method's caller.
+      channel.eventLoop().execute(this::resumeDecoding);
+    }
     channel
         .config()
-        .setAutoRead(unprocessed.isEmpty() && (current == null || !current.body.isFull()));
+        .setAutoRead(!decoder.isPaused() && (current == null || !current.body.isFull()));
+  }
+
+  private void resumeDecoding() {
+    if (channel.isActive() && unprocessed.isEmpty() && decoder.isPaused()) {
+      decoder.resumeDecoding(channel.pipeline().context(decoder));
+      processMessages();
+    }
   }
 
   private void processMessage(HttpObject message) {
@@ -138,7 +147,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .writeAndFlush(reply.withHeader("connection", "close").toResponse())
           .addListener(ChannelFutureListener.CLOSE);
     } else if (message instanceof HttpRequest request) {
-      queuedRequestCount--;
       startExchange(request);
     } else if (message instanceof HttpContent content && current != null) {
       boolean last = content instanceof LastHttpContent;
@@ -245,9 +253,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    // A running route has a timeout of its own.
-    if (event instanceof IdleStateEvent && (current == null || current.state != State.HANDLING)) {
-      channel.close();
+    if (event instanceof IdleStateEvent idleEvent) {
+      // A running route has a timeout of its own. Netty sends the first event even if a reply is
+      // making progress, and later ones only if it is not.
+      State state = current == null ? null : current.state;
+      if (state != State.HANDLING && !(state == State.REPLYING && idleEvent.isFirst())) {
+        channel.close();
+      }
     } else if (event instanceof ChannelInputShutdownEvent) {
       notifyRouteOfClose();
       inputEnded = true; // The complete requests are still answered.

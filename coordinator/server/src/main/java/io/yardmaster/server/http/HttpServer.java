@@ -95,10 +95,12 @@ public final class HttpServer implements AutoCloseable {
     // Otherwise idle pooled connections would lock out all other clients after a burst.
     Budget budget = connections.getBudget();
     boolean allowsKeepAlive = budget.getFreeAmount() >= Math.ceilDiv(budget.getLimit(), 10);
+    RequestDecoder decoder = new RequestDecoder(MAX_HEADER_BYTES);
     pipeline.addLast(
-        new IdleStateHandler(0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
-        new RequestDecoder(MAX_HEADER_BYTES),
+        new IdleStateHandler(
+            /* observeOutput= */ true, 0, 0, idleTimeout.toMillis(), TimeUnit.MILLISECONDS),
+        decoder,
         new HttpResponseEncoder(),
-        new HttpConnection(channel, router, allowsKeepAlive, permit::markAuthenticated));
+        new HttpConnection(channel, decoder, router, allowsKeepAlive, permit::markAuthenticated));
   }
 }

@@ -3,6 +3,10 @@ package io.yardmaster.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
@@ -10,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import java.util.List;
 
 /**
  * Decodes requests whose header values may have control characters, since loaders send one such as
@@ -26,6 +31,8 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_HEADER_COUNT = 200;
 
   private int headerCount;
+  private boolean isPaused;
+  private boolean hasDeferredShutdown;
 
   RequestDecoder(int maxHeaderBytes) {
     super(
@@ -44,6 +51,57 @@ final class RequestDecoder extends HttpRequestDecoder {
       bytes[0] = (byte) MASKED_CHARACTERS.charAt(maskIndex);
     }
     return new String(bytes, UTF_8);
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Leaves further input as bytes, which take a small fraction of the memory of their headers. */
+  void pauseDecoding() {
+    isPaused = true;
+  }
+
+  /** Decodes the buffered input, up to the next pause. */
+  void resumeDecoding(ChannelHandlerContext context) {
+    isPaused = false;
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+      if (hasDeferredShutdown) {
+        hasDeferredShutdown = false;
+        userEventTriggered(context, ChannelInputShutdownEvent.INSTANCE);
+      }
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
+      throws Exception {
+    if (!isPaused) {
+      super.decode(context, input, messages);
+    }
+  }
+
+  /** After a read that gave no message, Netty would read again regardless of back-pressure. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (isPaused) {
+      discardSomeReadBytes();
+    } else {
+      super.channelReadComplete(context);
+    }
+  }
+
+  /** At the end of the input, Netty would discard the buffered requests. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (isPaused && event instanceof ChannelInputShutdownEvent) {
+      hasDeferredShutdown = true;
+    } else {
+      super.userEventTriggered(context, event);
+    }
   }
 
   @Override

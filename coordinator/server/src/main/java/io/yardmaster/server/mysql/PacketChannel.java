@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.yardmaster.admission.TextMemory;
 import io.yardmaster.common.YardmasterException;
 import java.time.Duration;
+import java.util.function.ObjIntConsumer;
 
 /** Blocking packet input and output for one connection's thread. */
 final class PacketChannel implements AutoCloseable {
@@ -85,6 +86,36 @@ final class PacketChannel implements AutoCloseable {
     packetStart = output.writerIndex();
     if (packetStart >= FLUSH_THRESHOLD_BYTES) {
       flushPackets();
+    }
+  }
+
+  /**
+   * Sends a payload of {@code length} bytes without buffering all of it. {@code source} appends a
+   * given number of its next bytes to a buffer.
+   */
+  void streamPacket(int length, ObjIntConsumer<ByteBuf> source) {
+    if (length <= FLUSH_THRESHOLD_BYTES) {
+      source.accept(beginPacket(), length);
+      endPacket();
+      return;
+    }
+    int remainingLength = length;
+    int partLength;
+    try {
+      do {
+        partLength = Math.min(remainingLength, Packet.CONTINUED_LENGTH);
+        remainingLength -= partLength;
+        output.writerIndex(packetStart).writeMediumLE(partLength).writeByte(sequenceId++);
+        for (int offset = 0; offset < partLength; offset += FLUSH_THRESHOLD_BYTES) {
+          source.accept(output, Math.min(FLUSH_THRESHOLD_BYTES, partLength - offset));
+          flushPackets();
+        }
+        packetStart = output.writerIndex();
+      } while (partLength == Packet.CONTINUED_LENGTH);
+    } catch (RuntimeException e) {
+      // The client would read an error packet as the rest of this payload.
+      channel.close();
+      throw e;
     }
   }
 

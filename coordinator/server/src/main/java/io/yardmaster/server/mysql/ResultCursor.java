@@ -8,8 +8,6 @@ import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.admission.SpillSpace;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +19,16 @@ final class ResultCursor implements AutoCloseable {
 
   private final SpillSpace spillSpace;
   private final Reservation memory;
-  private final Deque<SpillFile.Extent> spilledBlocks = new ArrayDeque<>();
   private @Nullable SpillFile file;
+  private long spilledBytes;
 
-  /** The rows after those in {@link #spilledBlocks}. Each is preceded by its length. */
+  /** The bytes after those in {@link #file}. Each row is preceded by its length. */
   private ByteBuf lastBlock = Unpooled.buffer();
 
-  /** The bytes of the first spilled block that have been fetched. */
-  private int fetchedBytes;
+  private long fetchedBytes;
+
+  /** During a fetch, the bytes from {@link #fetchedBytes} on that have been read. */
+  private ByteBuf readBlock = Unpooled.EMPTY_BUFFER;
 
   ResultCursor(Admission admission) {
     spillSpace = admission.getSpillSpace();
@@ -36,36 +36,33 @@ final class ResultCursor implements AutoCloseable {
   }
 
   void appendRow(ByteBuf row) {
-    lastBlock.writeInt(row.readableBytes()).writeBytes(row);
-    if (lastBlock.readableBytes() < BLOCK_BYTES) {
-      memory.growTo(lastBlock.capacity());
-      return;
+    lastBlock.writeInt(row.readableBytes());
+    while (lastBlock.readableBytes() + row.readableBytes() >= BLOCK_BYTES) {
+      lastBlock.writeBytes(row, Math.max(0, BLOCK_BYTES - lastBlock.readableBytes()));
+      if (file == null) {
+        memory.growTo(BLOCK_BYTES); // This bounds the number of open files.
+        file = spillSpace.new QueryFiles().createFile();
+      }
+      spilledBytes += file.appendBytes(ByteBufUtil.getBytes(lastBlock)).length();
+      lastBlock = Unpooled.buffer();
     }
-    if (file == null) {
-      memory.growTo(BLOCK_BYTES); // This bounds the number of open files.
-      file = spillSpace.new QueryFiles().createFile();
-    }
-    spilledBlocks.add(file.appendBytes(ByteBufUtil.getBytes(lastBlock)));
-    lastBlock = Unpooled.buffer();
+    memory.growTo(lastBlock.writeBytes(row).capacity());
   }
 
   boolean hasRows() {
-    return !spilledBlocks.isEmpty() || lastBlock.isReadable();
+    return fetchedBytes < spilledBytes + lastBlock.readableBytes();
   }
 
-  /** Sends the next rows, at most {@code maxRowCount}. */
+  /**
+   * Sends the next rows, at most {@code maxRowCount}. It holds one block, however long a row is.
+   */
   void sendRows(long maxRowCount, PacketChannel packets) {
-    long remainingCount = maxRowCount;
-    while (file != null && !spilledBlocks.isEmpty() && remainingCount > 0) {
-      ByteBuf block = Unpooled.wrappedBuffer(file.readBytes(spilledBlocks.getFirst()));
-      remainingCount -= sendBlock(block.skipBytes(fetchedBytes), remainingCount, packets);
-      fetchedBytes = block.readerIndex();
-      if (!block.isReadable()) {
-        spilledBlocks.removeFirst();
-        fetchedBytes = 0;
-      }
+    ByteBuf rowLength = Unpooled.buffer(Integer.BYTES);
+    for (long rowCount = 0; rowCount < maxRowCount && hasRows(); rowCount++) {
+      copyNextBytes(rowLength.clear(), Integer.BYTES);
+      packets.streamPacket(rowLength.readInt(), this::copyNextBytes);
     }
-    var _ = sendBlock(lastBlock, remainingCount, packets);
+    readBlock = Unpooled.EMPTY_BUFFER;
   }
 
   @Override
@@ -76,13 +73,23 @@ final class ResultCursor implements AutoCloseable {
     }
   }
 
-  /** Returns the number of rows sent. */
-  private static int sendBlock(ByteBuf block, long maxRowCount, PacketChannel packets) {
-    int rowCount = 0;
-    for (; rowCount < maxRowCount && block.isReadable(); rowCount++) {
-      packets.beginPacket().writeBytes(block, block.readInt());
-      packets.endPacket();
+  private void copyNextBytes(ByteBuf destination, int byteCount) {
+    long endOffset = fetchedBytes + byteCount;
+    while (fetchedBytes < endOffset) {
+      if (!readBlock.isReadable()) {
+        readBlock = readNextBlock();
+      }
+      int length = (int) Math.min(endOffset - fetchedBytes, readBlock.readableBytes());
+      destination.writeBytes(readBlock, length);
+      fetchedBytes += length;
     }
-    return rowCount;
+  }
+
+  private ByteBuf readNextBlock() {
+    if (file == null || fetchedBytes >= spilledBytes) {
+      return lastBlock.slice().skipBytes((int) (fetchedBytes - spilledBytes));
+    }
+    int length = (int) Math.min(BLOCK_BYTES, spilledBytes - fetchedBytes);
+    return Unpooled.wrappedBuffer(file.readBytes(new SpillFile.Extent(fetchedBytes, length)));
   }
 }

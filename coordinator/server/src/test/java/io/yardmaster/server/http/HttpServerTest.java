@@ -13,10 +13,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +136,48 @@ class HttpServerTest {
     socket.shutdownOutput();
 
     assertThat(Pattern.compile("a b=1").matcher(readUntilClosed()).results()).hasSize(300);
+  }
+
+  /** A server that decodes them all at once must refuse them, or hold their headers in its heap. */
+  @Test
+  void answersThousandsOfPipelinedRequestsInOrder() throws IOException {
+    List<String> values = IntStream.range(0, 3_000).mapToObj("<%d>"::formatted).toList();
+    sendText(
+        values.stream()
+            .map("GET /echo HTTP/1.1\r\nvalue:%s\r\n\r\n"::formatted)
+            .collect(Collectors.joining()));
+
+    socket.shutdownOutput();
+
+    assertThat(
+            Pattern.compile("<\\d+>").matcher(readUntilClosed()).results().map(MatchResult::group))
+        .isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void appliesIdleTimeoutOnlyToAReplyWithoutProgress(boolean isReading) throws Exception {
+    int replyLength = 48 << 20;
+    HttpRouter router = new HttpRouter();
+    HttpReply reply = HttpReply.ofText(200, "x".repeat(replyLength));
+    router.addRoute("GET", "/large", _ -> reply.toFuture());
+    Settings settings =
+        Settings.DEFAULTS
+            .with(CoordinatorSettings.HTTP_ADDRESS, "127.0.0.1:0")
+            .with(HttpSettings.HTTP_IDLE_TIMEOUT, "1500ms");
+    try (HttpServer timedServer = HttpServer.start(settings, router, createLimiter(100));
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), timedServer.getPort())) {
+      client.setReceiveBufferSize(256 << 10);
+      client.getOutputStream().write(("GET /large HTTP/1.1\r\n" + CLOSE).getBytes(UTF_8));
+      long byteCount = 0;
+      for (int step = 0; step < 55; step++) {
+        byteCount += client.getInputStream().readNBytes(isReading ? 512 << 10 : 1).length;
+        Thread.sleep(100);
+      }
+      byteCount += client.getInputStream().transferTo(OutputStream.nullOutputStream());
+
+      assertThat(byteCount > replyLength).isEqualTo(isReading);
+    }
   }
 
   @Test
