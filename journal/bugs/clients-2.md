@@ -21,4 +21,4 @@ connector.
 **Replays:** Flink replays rows with the old key after a RENAME. From level 3, replay stores former names, and new loads read them
 (`OpenLoadSchemaChangeTest.laterLoadReadsFormerNameUnlessRowHasCurrentOne`). That restart was not run with the real connector.
 
-**Remaining:** Renames below level 3, and former names after a recovery, since the manifest lacks them.
+**Remaining:** Renames below level 3, and a recovery from a [manifest below version 3](operator-29.md).

@@ -28,7 +28,7 @@ public record Adoption(
   private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Completes the half-published transactions of a plan that was made for recovery. */
+  /** Publishes the committed transactions on the replicas that have them staged. */
   public void completeVersions() {
     new VersionCompleter(tier, plan).sendRequests();
   }

@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Publishes the versions that recovery derived, on each replica that has them staged; repair clones
+ * Publishes the committed versions of a plan, on each replica that has them staged; repair clones
  * them to the others. This is the only step of an adoption that changes replicas. If it is
  * interrupted, the next recovery finds half-published transactions again, and continues.
  */

@@ -14,10 +14,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test adds a table that an adoption would damage, and expects a RISK that names it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -96,9 +99,59 @@ class AdoptionRiskTest {
         fixture.stageRows(table, "first", fixture.createRows(table, 5)));
     ManifestEditor editor = exportManifest();
     ArrayNode tablets = findLastLine(editor, "partition", "table_id", table).withArray("tablets");
-    tablets.add(tablets.remove(0));
+    // The legacy coordinator's own order is random.
+    if (tablets.get(0).get("id").asLong() < tablets.get(1).get("id").asLong()) {
+      tablets.add(tablets.remove(0));
+    }
 
     assertFinding(editor, "RISK UNSAMPLED_ROWS.*'reversed'");
+  }
+
+  @Test
+  void reportsUncheckedValuesOfAPartitionWithOnlyPrecommittedRows() throws IOException {
+    LegacyTable table = createTable("prepared", 1);
+    fixture.legacy.precommitTransaction(
+        fixture.stageRows(table, "prepared", fixture.createRows(table, 5)));
+    Path file = exportManifest().writeFile(fixture.resolveFile("final.jsonl"));
+
+    assertThat(fixture.runCommand("adopt check --manifest " + file).output())
+        .containsPattern("RISK UNSAMPLED_VALUES.*'prepared'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "RUNBOOK-5: nodes cannot scan pre-committed rows, so a wrong bucket order passes if it ascends",
+      withExceptions = AssertionError.class)
+  void reportsAWrongAscendingBucketOrderOfPrecommittedRows() throws IOException {
+    LegacyTable table =
+        IntStream.range(0, 100)
+            .mapToObj(index -> createTable("ascending" + index, 1))
+            .filter(
+                candidate -> {
+                  List<LegacyTable.Tablet> tablets = candidate.partitions().getFirst().tablets();
+                  return tablets.getFirst().id() > tablets.getLast().id();
+                })
+            .findFirst()
+            .orElseThrow();
+    fixture.legacy.precommitTransaction(
+        fixture.stageRows(table, "ascending", fixture.createRows(table, 5)));
+    ManifestEditor editor = exportManifest();
+
+    ArrayNode tablets = findLastLine(editor, "partition", "table_id", table).withArray("tablets");
+    tablets.add(tablets.remove(0));
+
+    assertFinding(editor, "(ERROR|RISK) .*'" + table.name() + "'");
+  }
+
+  @Test
+  void reportsAStagedLoadIntoAnUnknownPartition() throws IOException {
+    ManifestEditor editor = exportManifest();
+    LegacyTable table = createTable("later", 1);
+    LegacyTransaction load = fixture.stageRows(table, "later", fixture.createRows(table, 5));
+    fixture.legacy.precommitTransaction(load);
+
+    assertFinding(editor, "UNLISTED_TRANSACTION: txn_id=" + load.id());
   }
 
   private LegacyTable createTable(String name, int partitionCount) {

@@ -3,6 +3,7 @@ package io.yardmaster.adoption;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static io.yardmaster.adoption.CutOverFixture.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.yardmaster.cli.cluster.Polling;
@@ -44,6 +45,11 @@ class RecoveredStateTest {
     executeSql(
         "ALTER TABLE freight.widened MODIFY COLUMN k DATETIME(3) KEY",
         "INSERT INTO freight.widened VALUES ('2027-01-01 10:00:00.400', 2)",
+        "ALTER TABLE freight.extended MODIFY COLUMN note VARCHAR(10)",
+        "ALTER TABLE freight.extended ADD COLUMN (weight BIGINT, depot VARCHAR(5))",
+        "INSERT INTO freight.extended VALUES (2, 'longer', 7, 'north')",
+        "ALTER TABLE freight.totals ADD COLUMN weight BIGINT SUM",
+        "INSERT INTO freight.totals VALUES (1, 1, 1)",
         "INSERT INTO freight.unchanged VALUES ('2027-01-01 10:00:00.400', 2)");
 
     fixture.testCluster.replaceCoordinators();
@@ -89,6 +95,11 @@ class RecoveredStateTest {
             + LAYOUT,
         "INSERT INTO freight.daily VALUES (9)",
         "ALTER TABLE freight.daily ADD TEMPORARY PARTITION fix VALUES LESS THAN (10)",
+        "CREATE TABLE freight.extended (k INT, note VARCHAR(3)) DUPLICATE KEY(k)" + LAYOUT,
+        "INSERT INTO freight.extended SELECT number, 'old' FROM numbers('number' = '100')",
+        "CREATE TABLE freight.totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + LAYOUT,
+        "CREATE TABLE freight.renamed (k INT, mass INT)" + LAYOUT,
+        "ALTER TABLE freight.renamed RENAME COLUMN mass weight",
         "CREATE TABLE freight.widened (k DATETIME, v INT) UNIQUE KEY(k)" + LAYOUT,
         "CREATE TABLE freight.unchanged (k DATETIME(1), v INT) UNIQUE KEY(k)" + LAYOUT,
         """
@@ -98,6 +109,9 @@ class RecoveredStateTest {
         """
             .formatted(oldDay),
         "INSERT INTO freight.retained VALUES ('%s')".formatted(oldDay.minusDays(1)));
+    executeSql("CREATE TABLE freight.reserved LIKE freight.scans");
+    assertStatus(loadRows("reserved", Map.of("two_phase_commit", "true"), "1"), "Success");
+    executeSql("ALTER TABLE freight.reserved RENAME moved");
     temporaryReply =
         loadRows("daily", Map.of("temporary_partitions", "fix", "two_phase_commit", "true"), "2");
     updateReply =
@@ -162,6 +176,40 @@ class RecoveredStateTest {
     assertThat(checkResult.output())
         .containsPattern("RISK WIDENED_COLUMN.*'widened'")
         .doesNotContainPattern("RISK.*'unchanged'");
+  }
+
+  @Test
+  void reportsAStringColumnThatWasWidenedAfterTheBackup() {
+    assertThat(checkResult.output()).containsPattern("RISK WIDENED_COLUMN.*'note'.*'extended'");
+  }
+
+  @Test
+  void reportsColumnsThatWereAddedAndLoadedAfterTheBackup() {
+    assertThat(checkResult.output())
+        .containsPattern("RISK UNKNOWN_COLUMN.*'extended'.*column_id=2 .*BIGINT")
+        .containsPattern("RISK UNKNOWN_COLUMN.*'extended'.*column_id=3 .*STRING")
+        .containsPattern("RISK UNKNOWN_COLUMN.*'totals'.*column_id=2 .*BIGINT.*SUM")
+        .doesNotContain("UNSAMPLED_NODE");
+  }
+
+  @Test
+  void loadStillReadsTheFormerNameOfAColumn() {
+    assertStatus(loadRows("renamed", Map.of("format", "json"), "{\"k\":1,\"mass\":5}"), "Success");
+
+    assertThat(fixture.getClient().executeSql("SELECT weight FROM freight.renamed"))
+        .containsExactly(Map.of("weight", "5"));
+  }
+
+  @Test
+  void precommitStillReservesTheNameOfItsTable() {
+    executeSql("ALTER TABLE freight.moved RENAME reserved");
+
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    "ALTER TABLE freight.reserved RENAME moved",
+                    "CREATE TABLE freight.reserved LIKE freight.moved"))
+        .hasStackTraceContaining("pre-committed");
   }
 
   @Test

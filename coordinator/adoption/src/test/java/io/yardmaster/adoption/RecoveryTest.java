@@ -52,7 +52,15 @@ class RecoveryTest {
     fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3));
     legacy = fixture.legacy;
     isFirstNode = legacy.getNode(0)::equals;
-    Stream.of("one_node", "one_partition", "gap", "unpublished", "merged", "two_phase", "dropped")
+    Stream.of(
+            "one_node",
+            "one_partition",
+            "gap",
+            "unpublished",
+            "merged",
+            "two_phase",
+            "dropped",
+            "unordered")
         .forEach(this::createTable);
     LegacyTransaction committedLater =
         precommitRows("committed-later", createExpectedRows("two_phase"));
@@ -61,6 +69,7 @@ class RecoveryTest {
     legacy.precommitTransaction(
         legacy.beginTransaction(
             tables.get("two_phase"), "aborted-later", List.of(new LegacyRow(0, 1, 1))));
+    LegacyTable upserts = legacy.createTable("upserts", KeyModel.UNIQUE, 2, 2);
     legacy.exportManifest(fixture.resolveFile("backup.jsonl"));
     manifestOption = " --manifest " + fixture.resolveFile("backup.jsonl");
 
@@ -75,6 +84,18 @@ class RecoveryTest {
     commitRows("gap", fixture.createRows(tables.get("gap"), 5));
     LegacyTransaction afterGap = commitRows("gap", createExpectedRows("gap"));
     legacy.publishVersions(afterGap, afterGap.partitions(), isFirstNode);
+    for (int amount = 1; amount <= 2; amount++) {
+      LegacyTransaction upsert =
+          fixture.stageRows(
+              upserts,
+              "upsert-" + amount,
+              List.of(new LegacyRow(0, 1, amount), new LegacyRow(1, 1, amount)));
+      legacy.commitTransaction(upsert);
+      legacy.publishVersions(upsert, upsert.partitions().subList(0, amount), isFirstNode);
+      LegacyTransaction unordered = commitRows("unordered", createExpectedRows("unordered"));
+      legacy.publishVersions(unordered, unordered.partitions().subList(0, 1), isFirstNode);
+    }
+
     leaveStagedCopyOfMergedTransaction();
     tables.get("dropped").partitions().forEach(legacy::dropReplicas);
     expectedRows.get("dropped").clear();
@@ -92,6 +113,23 @@ class RecoveryTest {
     assertRefused(fixture.runCommand("adopt run" + manifestOption), "ERROR UNEXPLAINED_VERSION");
     assertRefused(
         fixture.runCommand("adopt run --recover" + manifestOption), "Found 2 DROPPED_PARTITION;");
+  }
+
+  @Test
+  @Order(1)
+  void reportsLostCommitsAndLoadsOfUnknownOrder() {
+    assertThat(fixture.runCommand("adopt check --recover" + manifestOption).output())
+        .containsPattern("NOTICE LOST_COMMIT.*'gap'")
+        .containsPattern("NOTICE UNLISTED_TRANSACTION.*'unpublished'")
+        .containsPattern("NOTICE REORDERED_LOADS.*'unordered'")
+        .doesNotContainPattern("(LOST_COMMIT|REORDERED_LOADS).*'(upserts|one_partition|merged)'");
+  }
+
+  @Test
+  @Order(4)
+  void halfPublishedLoadTakesTheOnlyVersionThatItCanHaveHad() {
+    assertThat(fixture.queryRows("upserts"))
+        .containsExactly(new LegacyRow(0, 1, 2), new LegacyRow(1, 1, 2));
   }
 
   @Test

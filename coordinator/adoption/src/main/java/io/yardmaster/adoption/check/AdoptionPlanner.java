@@ -49,15 +49,21 @@ public final class AdoptionPlanner {
   private final CredentialCodec credentialCodec;
   private final ZoneId defaultZone;
   private final boolean recover;
+  private final boolean sampleOnly;
   private final List<Finding> findings = new ArrayList<>();
 
-  /** With {@code recover}, versions and placement come from the nodes. */
+  /**
+   * With {@code recover}, versions and placement come from the nodes. With {@code sampleOnly}, the
+   * check reads only a few of the rows that the manifest covers.
+   */
   public AdoptionPlanner(
       StorageTier tier,
       Fence fence,
       CredentialCodec credentialCodec,
       ZoneId defaultZone,
-      boolean recover) {
+      boolean recover,
+      boolean sampleOnly) {
+    this.sampleOnly = sampleOnly;
     this.defaultZone = defaultZone;
     this.tier = tier;
     this.fence = fence;
@@ -101,11 +107,27 @@ public final class AdoptionPlanner {
           .forEach(
               observed ->
                   RoutingCheck.checkStagedRows(observed, listedTxnIds).ifPresent(findings::add));
+      if (!recover && !manifest.cluster().getCutOverFinal()) {
+        // Only such a manifest can come from another program than `yardmaster export`.
+        target
+            .partitions()
+            .values()
+            .forEach(
+                observed ->
+                    RoutingCheck.checkPrecommittedRows(observed, listedTxnIds)
+                        .ifPresent(findings::add));
+      }
       Maps.filterKeys(replicas, id -> !manifest.partitions().containsKey(id))
           .forEach((id, stored) -> reportUnknownPartition(id, stored, committedTxnIds));
-      Catalog catalog = checkSchemas(manifest.catalog(), target, fence.getEpoch(probe));
+      Catalog catalog =
+          checkSchemas(
+              resolveUnfinishedTables(manifest.catalog(), target), target, fence.getEpoch(probe));
       if (findings.stream().noneMatch(finding -> finding.kind() == Kind.WRONG_SCHEMA)) {
-        findings.addAll(new RoutingCheck(tier).checkPartitions(target.partitions().values()));
+        findings.addAll(
+            new RoutingCheck(tier, sampleOnly).checkPartitions(target.partitions().values()));
+        if (!sampleOnly) {
+          findings.addAll(new PrecisionCheck(tier).checkKeys(target.partitions().values()));
+        }
       }
       Accounts accounts =
           new AccountCheck(credentialCodec, findings).checkAccounts(manifest.accounts());
@@ -114,8 +136,12 @@ public final class AdoptionPlanner {
       MetadataImage image =
           new AdoptedImageBuilder(manifest, target, probe, fence.getEpoch(probe))
               .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
-      findings.sort(Comparator.comparing(Finding::kind));
-      return new AdoptionPlan(reader.readDigest(), image, target, labelCount, findings);
+      return new AdoptionPlan(
+          reader.readDigest(),
+          image,
+          target,
+          labelCount,
+          findings.stream().distinct().sorted(Comparator.comparing(Finding::kind)).toList());
     }
   }
 
@@ -212,16 +238,46 @@ public final class AdoptionPlanner {
         Collections.max(
             Lists.transform(replicas, StoredReplica::info),
             Comparator.comparingLong(ReplicaInfo::getMaxVersion));
+    Set<Long> stagedTxnIds = StoredReplica.collectStagedTxnIds(replicas.stream());
+    for (long txnId : Sets.difference(stagedTxnIds, committedTxnIds)) {
+      findings.add(
+          Kind.UNLISTED_TRANSACTION.createFinding(
+              "txn_id=%d stays staged in partitions of table_id=%d that the manifest lacks",
+              txnId, newest.getTableId()));
+    }
     Kind kind =
         newest.getMaxVersion() > Partition.INITIAL_VERSION
-                || StoredReplica.collectStagedTxnIds(replicas.stream()).stream()
-                    .anyMatch(committedTxnIds::contains)
+                || stagedTxnIds.stream().anyMatch(committedTxnIds::contains)
             ? Kind.UNKNOWN_PARTITION
             : Kind.UNLISTED_REPLICA;
     findings.add(
         kind.createFinding(
             "the manifest lacks partition_id=%d of table_id=%d, which has %d replicas up to version=%d",
             partitionId, newest.getTableId(), replicas.size(), newest.getMaxVersion()));
+  }
+
+  /** The master drops the table of a CREATE TABLE AS SELECT that still awaits its load. */
+  private Catalog resolveUnfinishedTables(Catalog listedCatalog, TargetState target) {
+    Set<Long> loadedTableIds =
+        target.partitions().values().stream()
+            .map(ObservedPartition::partition)
+            .filter(partition -> partition.committedVersion() > Partition.INITIAL_VERSION)
+            .map(Partition::tableId)
+            .collect(Collectors.toSet());
+    Catalog catalog = listedCatalog;
+    for (Table table : Iterables.filter(listedCatalog.tables().values(), Table::awaitsFirstLoad)) {
+      if (loadedTableIds.contains(table.id())) {
+        catalog =
+            catalog.withTable(
+                table.withEvents(table.events().toBuilder().clearLoaderTxnId().build()));
+      } else {
+        findings.add(
+            Kind.UNFINISHED_TABLE.createFinding(
+                "table '%s' (id=%d) will be dropped, since its CREATE TABLE AS SELECT has published no rows",
+                table.name(), table.id()));
+      }
+    }
+    return catalog;
   }
 
   private Catalog checkSchemas(Catalog listedCatalog, TargetState target, long fenceEpoch) {

@@ -20,7 +20,8 @@ record LaterChangeCheck(
     List<ObservedPartition> loaded =
         partitions.values().stream().filter(ObservedPartition::hasLaterVersion).toList();
     loaded.forEach(this::reportLaterLoads);
-    findings.addAll(new PrecisionCheck(tier).checkPartitions(loaded));
+    findings.addAll(new PrecisionCheck(tier).checkLaterRows(loaded));
+    findings.addAll(new AddedColumnCheck(tier).checkPartitions(loaded));
     for (Table table : catalog.tables().values()) {
       if (catalog.findTable(table.id()).isPresent()) {
         DynamicPartitioning.parseStored(table.definition(), defaultZone).stream()

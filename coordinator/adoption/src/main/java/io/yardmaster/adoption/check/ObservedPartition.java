@@ -90,6 +90,15 @@ public record ObservedPartition(
                     .anyMatch(rowset -> rowset.getEndVersion() > counter.committedVersion()));
   }
 
+  /** Returns whether some tablet has a committed version that no replica can scan yet. */
+  boolean hasUnpublishedVersion() {
+    return streamBuckets()
+        .anyMatch(
+            bucket ->
+                Math.max(Partition.INITIAL_VERSION, getContiguousVersion(bucket))
+                    < partition.getCommittedTabletVersion(bucket));
+  }
+
   Set<Long> getStagedTxnIds() {
     return StoredReplica.collectStagedTxnIds(streamUsableReplicas());
   }

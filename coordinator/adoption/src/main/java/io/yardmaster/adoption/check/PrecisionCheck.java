@@ -1,90 +1,100 @@
 package io.yardmaster.adoption.check;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.StorageTier;
-import io.yardmaster.adoption.tier.StoredReplica;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
-import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.protocol.Expression;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.TypeKind;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.yardmaster.statement.support.Tables;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds DATETIME columns that were widened after a manifest. Only the catalog knows a precision,
- * and with the earlier one, UPDATE and DELETE would round the keys that they read to those of other
- * rows.
+ * Finds columns whose stored values exceed the precision or length in a manifest, which only the
+ * catalog knows. UPDATE and DELETE would round the DATETIME keys that they read to those of other
+ * rows, and no statement could copy the longer strings.
  */
 record PrecisionCheck(StorageTier tier) {
   private static final int MAX_PRECISION = 6;
-  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(5);
 
-  /** Scans {@code partitions}, which are those with later loads. */
-  List<Finding> checkPartitions(List<ObservedPartition> partitions) {
-    Map<Long, ListMultimap<Table, StoredReplica>> replicasByNode = new HashMap<>();
-    for (ObservedPartition observed : partitions) {
-      observed
-          .streamBuckets()
-          .mapToObj(observed::findNewestReplica)
-          .flatMap(Optional::stream)
-          .forEach(
-              replica ->
-                  replicasByNode
-                      .computeIfAbsent(replica.node().id(), _ -> ArrayListMultimap.create())
-                      .put(observed.table(), replica));
-    }
-    return tier
-        .mapNodes("Checking the precision of later rows", replicasByNode.values(), this::checkNode)
-        .stream()
-        .flatMap(List::stream)
-        .distinct()
-        .toList();
+  /**
+   * Scans the partitions with loads after the manifest, since which any column may have been
+   * widened.
+   */
+  List<Finding> checkLaterRows(Collection<ObservedPartition> partitions) {
+    return ReplicaScanner.checkTablets(
+        tier,
+        "Checking the precision of later rows",
+        partitions,
+        scanner ->
+            Tables.getVisibleColumns(scanner.getTable().definition()).stream()
+                .flatMap(
+                    column ->
+                        checkDigits(scanner, column)
+                            .or(() -> checkLength(scanner, column))
+                            .stream())
+                .toList());
   }
 
-  private List<Finding> checkNode(ListMultimap<Table, StoredReplica> replicasByTable) {
-    List<Finding> findings = new ArrayList<>();
-    try {
-      for (Table table : replicasByTable.keySet()) {
-        for (ColumnDefinition column : table.definition().getColumnsList()) {
-          if (hasExcessDigits(column, replicasByTable.get(table))) {
-            findings.add(
-                Kind.WIDENED_COLUMN.createFinding(
-                    "column '%s' of table '%s' has values with more than its %d fractional digits. Raise its precision in ddl",
-                    column.getName(), table.name(), column.getDatetimePrecision()));
-          }
-        }
-      }
-    } catch (YardmasterException e) {
-      findings.add(new Finding(Kind.UNSAMPLED_NODE, e.getMessage()));
-    }
-    return findings;
+  /** Scans only the columns that identify a row. */
+  List<Finding> checkKeys(Collection<ObservedPartition> partitions) {
+    return ReplicaScanner.checkTablets(
+        tier,
+        "Checking the precision of keys",
+        partitions.stream()
+            .filter(observed -> observed.table().definition().getKeyModel() != KeyModel.DUPLICATE)
+            .toList(),
+        scanner ->
+            scanner.getTable().definition().getColumnsList().stream()
+                .limit(scanner.getTable().definition().getKeyColumnCount())
+                .flatMap(column -> checkDigits(scanner, column).stream())
+                .toList());
   }
 
-  private boolean hasExcessDigits(ColumnDefinition column, List<StoredReplica> replicas) {
-    if (column.getHidden()
-        || column.getColumn().getType().getKind() != TypeKind.DATETIME
-        || column.getDatetimePrecision() >= MAX_PRECISION) {
-      return false;
+  private static Optional<Finding> checkDigits(ReplicaScanner scanner, ColumnDefinition column) {
+    if (column.getColumn().getType().getKind() != TypeKind.DATETIME
+        || column.getDatetimePrecision() >= MAX_PRECISION
+        || !scanner.hasMatchingRow(List.of(column.getColumn()), createPredicate(column))) {
+      return Optional.empty();
     }
-    ReplicaScanner scanner = new ReplicaScanner(tier, /* rowsPerTablet= */ 1, SCAN_TIMEOUT);
-    return Lists.partition(replicas, ReplicaScanner.TABLETS_PER_FRAGMENT).stream()
-        .flatMap(
-            batch ->
-                scanner
-                    .readRows(
-                        batch, List.of(column.getColumn()), Optional.of(createPredicate(column)))
-                    .stream())
-        .anyMatch(rows -> rows.getRowCount() > 0);
+    return Optional.of(
+        Kind.WIDENED_COLUMN.createFinding(
+            "column '%s' of table '%s' has values with more than its %d fractional digits. Raise its precision in ddl",
+            column.getName(), scanner.getTable().name(), column.getDatetimePrecision()));
+  }
+
+  private static Optional<Finding> checkLength(ReplicaScanner scanner, ColumnDefinition column) {
+    if (column.getMaxLength() == 0
+        || !scanner.hasMatchingRow(List.of(column.getColumn()), createLengthPredicate(column))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Kind.WIDENED_COLUMN.createFinding(
+            "column '%s' of table '%s' has values with more than its %d bytes. Raise its length in ddl",
+            column.getName(), scanner.getTable().name(), column.getMaxLength()));
+  }
+
+  /** Returns {@code length(column) > max_length}. */
+  private static Expression createLengthPredicate(ColumnDefinition column) {
+    Expression.Builder predicate = Expression.newBuilder();
+    predicate.addNodesBuilder().setType(Types.STRING).setColumn(0);
+    predicate.addNodesBuilder().setType(Types.INT).setFunction("length").addArguments(0);
+    predicate
+        .addNodesBuilder()
+        .setType(Types.INT)
+        .getLiteralBuilder()
+        .setIntegerValue(column.getMaxLength());
+    predicate
+        .addNodesBuilder()
+        .setType(Types.BOOLEAN)
+        .setFunction("greater")
+        .addArguments(1)
+        .addArguments(2);
+    return predicate.build();
   }
 
   /** Returns {@code microsecond(column) % unit != 0}. */

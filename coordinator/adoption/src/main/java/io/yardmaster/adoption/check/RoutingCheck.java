@@ -3,14 +3,11 @@ package io.yardmaster.adoption.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import io.yardmaster.adoption.check.Finding.Kind;
+import io.yardmaster.adoption.check.ReplicaScanner.ScannedTablet;
 import io.yardmaster.adoption.tier.StorageTier;
-import io.yardmaster.adoption.tier.StoredReplica;
-import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BucketHash;
 import io.yardmaster.engine.vector.Vector;
@@ -19,133 +16,156 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
+import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.protocol.Column;
-import java.time.Duration;
+import io.yardmaster.protocol.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Reads a few rows of every tablet, and checks that the manifest would route them to where they
- * are. Nodes know nothing of partition bounds, distribution columns or bucket order, so no other
- * check can find a mistake in those, which would make pruning skip rows.
+ * Checks that the manifest would route the stored rows to where they are. Nodes know nothing of
+ * partition bounds, distribution columns or bucket order, so no other check can find a mistake in
+ * those, which would make pruning skip rows.
+ *
+ * @param sampleOnly whether to compare only a tablet's first rows with its partition's values
  */
-record RoutingCheck(StorageTier tier) {
+record RoutingCheck(StorageTier tier, boolean sampleOnly) {
   private static final int ROWS_PER_TABLET = 8;
 
-  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(30);
-
-  private record Sample(ObservedPartition observed, int bucket, StoredReplica replica) {}
-
   List<Finding> checkPartitions(Collection<ObservedPartition> partitions) {
-    Map<Long, List<Sample>> samplesByNode =
-        partitions.stream()
-            .flatMap(RoutingCheck::chooseSamples)
-            .collect(Collectors.groupingBy(sample -> sample.replica().node().id()));
-    return tier.mapNodes("Sampling rows", samplesByNode.values(), this::checkNode).stream()
-        .flatMap(List::stream)
-        .toList();
+    return ReplicaScanner.checkTablets(
+        tier, "Checking the routing of rows", partitions, this::checkTablets);
   }
 
   /**
    * Nodes cannot scan staged rows. Both coordinators allocate tablet ids in bucket order, which is
-   * the only evidence for that order. Nothing confirms the values of a partition without published
-   * rows.
+   * the only evidence for that order.
    */
   static Optional<Finding> checkStagedRows(ObservedPartition observed, Set<Long> listedTxnIds) {
-    int bucketCount = observed.usableReplicas().size();
-    long sampleCount = chooseSamples(observed).count();
-    if (sampleCount == bucketCount
+    List<Long> tabletIds = Lists.transform(observed.partition().layout().getTablets(), Tablet::id);
+    if (tabletIds.size() - ReplicaScanner.streamTablets(observed).count() <= 1
+        || Collections.disjoint(observed.getStagedTxnIds(), listedTxnIds)
+        || Comparators.isInOrder(tabletIds, Comparator.naturalOrder())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Kind.UNSAMPLED_ROWS.createFinding(
+            "the tablet ids of %s do not ascend, and its staged rows cannot confirm that bucket order",
+            observed));
+  }
+
+  /** Nothing confirms the values of a partition whose rows are all pre-committed. */
+  static Optional<Finding> checkPrecommittedRows(
+      ObservedPartition observed, Set<Long> listedTxnIds) {
+    if (observed.table().definition().getPartitioning().getColumnIdsCount() == 0
+        || ReplicaScanner.streamTablets(observed).findAny().isPresent()
+        || observed.hasUnpublishedVersion()
         || Collections.disjoint(observed.getStagedTxnIds(), listedTxnIds)) {
       return Optional.empty();
     }
-    List<Long> tabletIds = Lists.transform(observed.partition().layout().getTablets(), Tablet::id);
-    if (bucketCount - sampleCount > 1
-        && !Comparators.isInOrder(tabletIds, Comparator.naturalOrder())) {
-      return Optional.of(
-          Kind.UNSAMPLED_ROWS.createFinding(
-              "the tablet ids of %s do not ascend, and its staged rows cannot confirm that bucket order",
-              observed));
-    }
-    return sampleCount == 0
-            && observed.table().definition().getPartitioning().getColumnIdsCount() > 0
-        ? Optional.of(
-            Kind.UNSAMPLED_VALUES.createFinding(
-                "all rows of %s are staged, so its values are unchecked", observed))
-        : Optional.empty();
+    return Optional.of(
+        Kind.UNSAMPLED_VALUES.createFinding(
+            "all rows of %s are staged, so its values are unchecked", observed));
   }
 
-  private static Stream<Sample> chooseSamples(ObservedPartition observed) {
-    return observed
-        .streamBuckets()
-        .boxed()
-        .flatMap(
-            bucket ->
-                observed
-                    .findNewestReplica(bucket)
-                    .filter(replica -> replica.info().getRowCount() > 0)
-                    .map(replica -> new Sample(observed, bucket, replica))
-                    .stream());
-  }
-
-  private List<Finding> checkNode(List<Sample> samples) {
-    List<Finding> findings = new ArrayList<>();
-    try {
-      for (Collection<Sample> samplesOfTable :
-          Multimaps.index(samples, sample -> sample.observed().table().id()).asMap().values()) {
-        Iterables.partition(samplesOfTable, ReplicaScanner.TABLETS_PER_FRAGMENT)
-            .forEach(batch -> findings.addAll(checkTablets(batch)));
-      }
-    } catch (YardmasterException e) {
-      findings.add(new Finding(Kind.UNSAMPLED_NODE, e.getMessage()));
-    }
-    return findings;
-  }
-
-  /** {@code samples} belong to one table and one node. */
-  private Set<Finding> checkTablets(List<Sample> samples) {
-    Table table = samples.getFirst().observed().table();
+  private List<Finding> checkTablets(ReplicaScanner scanner) {
+    Table table = scanner.getTable();
     List<Integer> hashIds = table.definition().getDistribution().getColumnIdsList();
-    List<Integer> keyIds = table.definition().getPartitioning().getColumnIdsList();
-    List<Integer> columnIds = Stream.concat(hashIds.stream(), keyIds.stream()).distinct().toList();
-    List<Column> columns = columnIds.stream().map(id -> table.getColumn(id).getColumn()).toList();
-    Map<Long, Sample> samplesByTabletId =
-        Maps.uniqueIndex(samples, sample -> sample.replica().info().getTabletId());
-    Set<Finding> findings = new LinkedHashSet<>();
-    for (Batch rows :
-        new ReplicaScanner(tier, ROWS_PER_TABLET, SCAN_TIMEOUT)
-            .readRows(Lists.transform(samples, Sample::replica), columns, Optional.empty())) {
-      for (Batch tabletRows : splitByTablet(rows)) {
-        Sample sample =
-            requireNonNull(samplesByTabletId.get((Long) tabletRows.getRow(0).getLast()));
-        if (!hashIds.isEmpty()
-            && !isInBucket(
-                tabletRows.selectColumns(Lists.transform(hashIds, columnIds::indexOf)), sample)) {
-          findings.add(
-              Kind.WRONG_ROUTING.createFinding(
-                  "%s has a row that does not hash to bucket %d of %s",
-                  sample.replica(), sample.bucket(), sample.observed()));
-        }
-        if (!isInPartition(
-            tabletRows.selectColumns(Lists.transform(keyIds, columnIds::indexOf)),
-            sample.observed().partition())) {
-          findings.add(
-              Kind.WRONG_ROUTING.createFinding(
-                  "%s has a row outside the values of %s", sample.replica(), sample.observed()));
-        }
+    Partitioning partitioning = table.definition().getPartitioning();
+    List<Finding> findings = new ArrayList<>();
+    for (ScannedTablet tablet :
+        findMisroutedTablets(scanner, hashIds, _ -> selectSample(), RoutingCheck::isInBucket)) {
+      findings.add(
+          Kind.WRONG_ROUTING.createFinding(
+              "%s has a row that does not hash to bucket %d of %s",
+              tablet.replica(), tablet.bucket(), tablet.observed()));
+    }
+    for (Function<ScannedTablet, List<PlanNode>> selection : listKeySelections(partitioning)) {
+      for (ScannedTablet tablet :
+          findMisroutedTablets(
+              scanner, partitioning.getColumnIdsList(), selection, RoutingCheck::isInPartition)) {
+        findings.add(
+            Kind.WRONG_ROUTING.createFinding(
+                "%s has a row outside the values of %s", tablet.replica(), tablet.observed()));
       }
     }
     return findings;
+  }
+
+  /** If a partition holds the keys that these select from a tablet, it holds all of its keys. */
+  private List<Function<ScannedTablet, List<PlanNode>>> listKeySelections(
+      Partitioning partitioning) {
+    int keyCount = partitioning.getColumnIdsCount();
+    if (sampleOnly) {
+      return List.of(_ -> selectSample());
+    }
+    if (partitioning.getKind() == Partitioning.Kind.LIST) {
+      return List.of(tablet -> selectDistinctKeys(keyCount, tablet));
+    }
+    return List.of(
+        _ -> selectFirstKey(keyCount, /* descending= */ false),
+        _ -> selectFirstKey(keyCount, /* descending= */ true));
+  }
+
+  private static List<PlanNode> selectSample() {
+    return List.of(ReplicaScanner.createLimit(ROWS_PER_TABLET));
+  }
+
+  private static List<PlanNode> selectFirstKey(int keyCount, boolean descending) {
+    PlanNode.Builder sort = ReplicaScanner.createLimit(1).toBuilder();
+    for (int column = 0; column < keyCount; column++) {
+      sort.getSortBuilder()
+          .addKeysBuilder()
+          .setColumn(column)
+          .setDescending(descending)
+          .setNullsFirst(!descending);
+    }
+    return List.of(sort.build());
+  }
+
+  private static List<PlanNode> selectDistinctKeys(int keyCount, ScannedTablet tablet) {
+    PlanNode.Builder distinct = PlanNode.newBuilder();
+    // The tablet_id follows the keys.
+    IntStream.rangeClosed(0, keyCount).forEach(distinct.getAggregateBuilder()::addGroupColumns);
+    int listedCount = tablet.observed().partition().definition().getListKeysCount();
+    return List.of(distinct.build(), ReplicaScanner.createLimit(listedCount + 1));
+  }
+
+  private static List<ScannedTablet> findMisroutedTablets(
+      ReplicaScanner scanner,
+      List<Integer> columnIds,
+      Function<ScannedTablet, List<PlanNode>> selection,
+      BiPredicate<Batch, ScannedTablet> isRouted) {
+    if (columnIds.isEmpty()) {
+      return List.of();
+    }
+    List<Column> columns =
+        Lists.transform(columnIds, id -> scanner.getTable().getColumn(id).getColumn());
+    Map<Long, ScannedTablet> tabletsById =
+        Maps.uniqueIndex(scanner.tablets(), tablet -> tablet.replica().info().getTabletId());
+    List<ScannedTablet> misrouted = new ArrayList<>();
+    for (Batch rows : scanner.readRows(columns, selection)) {
+      for (Batch tabletRows : splitByTablet(rows)) {
+        ScannedTablet tablet =
+            requireNonNull(tabletsById.get((Long) tabletRows.getRow(0).getLast()));
+        if (!isRouted.test(
+            tabletRows.selectColumns(IntStream.range(0, columns.size()).boxed().toList()),
+            tablet)) {
+          misrouted.add(tablet);
+        }
+      }
+    }
+    return misrouted;
   }
 
   /** Returns the runs of rows with the same tablet_id, which is the last column. */
@@ -162,13 +182,14 @@ record RoutingCheck(StorageTier tier) {
     return runs;
   }
 
-  private static boolean isInBucket(Batch keys, Sample sample) {
-    int bucketCount = sample.observed().partition().layout().getBucketCount();
+  private static boolean isInBucket(Batch keys, ScannedTablet tablet) {
+    int bucketCount = tablet.observed().partition().layout().getBucketCount();
     return Arrays.stream(BucketHash.getBuckets(keys, bucketCount))
-        .allMatch(bucket -> bucket == sample.bucket());
+        .allMatch(bucket -> bucket == tablet.bucket());
   }
 
-  private static boolean isInPartition(Batch keys, Partition partition) {
+  private static boolean isInPartition(Batch keys, ScannedTablet tablet) {
+    Partition partition = tablet.observed().partition();
     PartitionIndex index =
         PartitionIndex.EMPTY.plus(
             new PartitionIndex.Entry(

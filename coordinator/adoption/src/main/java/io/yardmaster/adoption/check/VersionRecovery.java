@@ -2,6 +2,7 @@ package io.yardmaster.adoption.check;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Derives from the nodes what has happened since an outdated manifest was written.
@@ -140,20 +142,52 @@ final class VersionRecovery {
             .streamNewRowsets()
             .mapToLong(RowsetInfo::getEndVersion)
             .reduce(counter.committedVersion(), Math::max);
-    // Versions are published in any order (P2), and nothing tells which transaction a gap was for.
-    for (long version = getLastMergedVersion(counter) + 1; version < lastVersion; version++) {
-      versions.putIfAbsent(version, VersionSource.EMPTY);
-    }
+    // Versions are published in any order (P2), so some may be missing below the last one.
+    List<Long> gaps =
+        LongStream.range(getLastMergedVersion(counter) + 1, lastVersion)
+            .filter(version -> !versions.containsKey(version))
+            .boxed()
+            .toList();
     Set<VersionSource> knownSources = Set.copyOf(versions.values());
-    for (long txnId : counter.getStagedTxnIds()) {
-      VersionSource source = new VersionSource(txnId);
-      if (committedTxnIds.contains(txnId)
-          && !knownSources.contains(source)
-          && isUnpublished(counter, txnId)) {
-        versions.put(++lastVersion, source);
-      }
+    List<VersionSource> staged =
+        counter.getStagedTxnIds().stream()
+            .map(VersionSource::new)
+            .filter(source -> !knownSources.contains(source))
+            .toList();
+    List<VersionSource> committed =
+        staged.stream()
+            .filter(
+                source ->
+                    committedTxnIds.contains(source.txnId())
+                        && isUnpublished(counter, source.txnId()))
+            .toList();
+    if (gaps.size() == 1 && staged.size() == 1 && committed.size() == 1) {
+      versions.put(gaps.getFirst(), committed.getFirst());
+      return lastVersion;
+    }
+    // With several candidates, nothing tells which transaction had which version.
+    reportUnknownVersions(counter.observed(), gaps.size(), committed);
+    gaps.forEach(version -> versions.put(version, VersionSource.EMPTY));
+    for (VersionSource source : committed) {
+      versions.put(++lastVersion, source);
     }
     return lastVersion;
+  }
+
+  private void reportUnknownVersions(
+      ObservedPartition observed, int gapCount, List<VersionSource> committed) {
+    if (gapCount > committed.size()) {
+      findings.add(
+          Kind.LOST_COMMIT.createFinding(
+              "%s loses a committed load that no node has published. Send the loads that ended with Publish Timeout again, unless their rows are there",
+              observed));
+    }
+    if (!committed.isEmpty() && gapCount + committed.size() > 1) {
+      findings.add(
+          Kind.REORDERED_LOADS.createFinding(
+              "%s gets the half-published txn_ids=%s last and in this order, which may not be that of their commits",
+              observed, Lists.transform(committed, VersionSource::txnId)));
+    }
   }
 
   /**

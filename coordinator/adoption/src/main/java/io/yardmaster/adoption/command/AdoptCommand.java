@@ -6,6 +6,7 @@ import io.yardmaster.adoption.LabelImporter;
 import io.yardmaster.adoption.check.AdoptionPlan;
 import io.yardmaster.adoption.check.Finding;
 import io.yardmaster.adoption.check.NodeCheck;
+import io.yardmaster.adoption.check.UnpublishedRowCheck;
 import io.yardmaster.adoption.manifest.ManifestReader;
 import io.yardmaster.adoption.tier.Fence;
 import io.yardmaster.adoption.tier.ProbeResult;
@@ -133,8 +134,15 @@ public final class AdoptCommand implements Subcommand {
       AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, tier);
       reportFindings(plan.findings(), options.acceptedKinds, MAX_FINDINGS_PER_KIND_IN_RUN);
       Adoption adoption = new Adoption(cluster, tier, plan, options.manifestFile);
-      if (options.recover) {
+      UnpublishedRowCheck rowCheck = new UnpublishedRowCheck(tier, plan, options.sampleOnly);
+      if (options.recover || rowCheck.isNeeded()) {
         adoption.completeVersions();
+      }
+      if (rowCheck.isNeeded()) {
+        FindingReport report = new FindingReport(rowCheck.checkPartitions());
+        report.printFindings(command.commandLine().getOut(), MAX_FINDINGS_PER_KIND_IN_RUN);
+        report.requireAccepted(
+            options.acceptedKinds, "committed loads were published, and nothing was imported");
       }
       adoption.importMetadata();
       int pendingCount = adoption.awaitCommittedTransactions();
@@ -218,7 +226,7 @@ public final class AdoptCommand implements Subcommand {
       List<Finding> findings, Set<Finding.Kind> acceptedKinds, int maxCountPerKind) {
     FindingReport report = new FindingReport(findings);
     report.printFindings(command.commandLine().getOut(), maxCountPerKind);
-    report.requireAccepted(acceptedKinds);
+    report.requireAccepted(acceptedKinds, "nothing was changed");
   }
 
   private StorageTier createTier(ClusterConnection cluster) {

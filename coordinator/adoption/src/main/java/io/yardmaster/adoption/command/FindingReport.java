@@ -31,7 +31,7 @@ record FindingReport(Map<Finding.Kind, Collection<Finding>> findingsByKind) {
   }
 
   /** Throws if there is an error, or a risk that is not in {@code acceptedKinds}. */
-  void requireAccepted(Set<Finding.Kind> acceptedKinds) {
+  void requireAccepted(Set<Finding.Kind> acceptedKinds, String outcome) {
     String refusals =
         findingsByKind.entrySet().stream()
             .filter(
@@ -42,7 +42,7 @@ record FindingReport(Map<Finding.Kind, Collection<Finding>> findingsByKind) {
             .collect(Collectors.joining(", "));
     if (!refusals.isEmpty()) {
       throw new YardmasterException(
-          ErrorCode.CONFLICT, "Found %s; nothing was changed".formatted(refusals));
+          ErrorCode.CONFLICT, "Found %s; %s".formatted(refusals, outcome));
     }
   }
 }

@@ -37,6 +37,12 @@ final class ManifestOptions {
   boolean recover;
 
   @Option(
+      names = "--sample-only",
+      description =
+          "Compares only the first rows of each tablet with its partition's values. Use it only if a full check has passed with the same values.")
+  boolean sampleOnly;
+
+  @Option(
       names = "--node",
       split = ",",
       paramLabel = "HOST:PORT",
@@ -66,7 +72,8 @@ final class ManifestOptions {
             new Fence(cluster.getAddresses()),
             codec,
             settings.get(CoordinatorSettings.TIME_ZONE),
-            recover)
+            recover,
+            sampleOnly)
         .planAdoption(manifestFile, additionalAddresses);
   }
 }

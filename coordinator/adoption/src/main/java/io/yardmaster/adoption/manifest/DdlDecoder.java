@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.Syntax;
@@ -53,11 +54,12 @@ final class DdlDecoder {
             new TableName(String.valueOf(line.databaseId()), name), create.tableDefinition());
     DynamicPartitioning.parseStored(definition, ZoneOffset.UTC);
     return new Table(
-        line.id(),
-        line.databaseId(),
-        name,
-        restoreAddedTimes(replaceColumnIds(definition, line), line),
-        PartitionIndex.EMPTY);
+            line.id(),
+            line.databaseId(),
+            name,
+            restoreColumnChanges(replaceColumnIds(definition, line), line),
+            PartitionIndex.EMPTY)
+        .withEvents(TableEvents.newBuilder().setLoaderTxnId(line.loaderTxnId()).build());
   }
 
   PartitionDefinition decodePartition(TableDefinition table, PartitionLine line) {
@@ -140,8 +142,14 @@ final class DdlDecoder {
     return table.build();
   }
 
-  private static TableDefinition restoreAddedTimes(TableDefinition definition, TableLine line) {
+  private static TableDefinition restoreColumnChanges(TableDefinition definition, TableLine line) {
     TableDefinition.Builder table = definition.toBuilder();
+    line.formerColumnNames()
+        .forEach(
+            (name, formerNames) ->
+                table
+                    .getColumnsBuilder(Tables.getColumnIndex(table, name))
+                    .addAllFormerNames(formerNames));
     line.addedTimes()
         .forEach(
             (name, time) -> {

@@ -221,6 +221,8 @@ final class ManifestDecoder {
         line.addedTimes().isEmpty() || cluster.getCutOverFinal(),
         "added_times needs format_version=%d",
         ManifestLine.FINAL_FORMAT_VERSION);
+    checkLatestFormat(!line.formerColumnNames().isEmpty(), "former_column_names");
+    checkLatestFormat(line.loaderTxnId() != 0, "loader_txn_id");
     Table table = ddlDecoder.decodeTable(line);
     addObject(RecycledObject.Kind.TABLE, line.id(), line.dropTimeMillis());
     catalog = line.dropTimeMillis() == 0 ? catalog.linkTable(table) : catalog.withTable(table);
@@ -228,10 +230,7 @@ final class ManifestDecoder {
 
   private void addPartition(PartitionLine line) {
     Table table = getReferenced(catalog.tables(), "table_id", line.tableId());
-    checkValid(
-        !line.temporary() || formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
-        "A temporary partition needs format_version=%d",
-        ManifestLine.LATEST_FORMAT_VERSION);
+    checkLatestFormat(line.temporary(), "A temporary partition");
     PartitionDefinition definition = ddlDecoder.decodePartition(table.definition(), line);
     addObject(RecycledObject.Kind.PARTITION, line.id(), line.dropTimeMillis());
     TabletLayout layout =
@@ -298,7 +297,18 @@ final class ManifestDecoder {
     return VersionCounters.copyOf(Lists.transform(tablets, TabletEntry::visibleVersion));
   }
 
+  private void checkLatestFormat(boolean isUsed, String subject) {
+    checkValid(
+        !isUsed || formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
+        "%s needs format_version=%d",
+        subject,
+        ManifestLine.LATEST_FORMAT_VERSION);
+  }
+
   private void addTransaction(TransactionLine line) {
+    checkLatestFormat(
+        !(line.databaseName().isEmpty() && line.tableName().isEmpty()),
+        "A transaction's table_name");
     checkValid(
         checkId("txn_id", line.txnId()) < cluster.getNextTxnId(),
         "txn_id=%d is not below next_txn_id=%d",

@@ -96,8 +96,12 @@ record ManifestEncoder(MetadataImage image) {
   private TableLine encodeTable(Table table) {
     Map<String, Integer> columnIds = new TreeMap<>();
     Map<String, String> addedTimes = new TreeMap<>();
+    Map<String, List<String>> formerNames = new TreeMap<>();
     for (ColumnDefinition column : table.definition().getColumnsList()) {
       columnIds.put(column.getName(), column.getColumn().getColumnId());
+      if (column.getFormerNamesCount() > 0 && isLatestFormat()) {
+        formerNames.put(column.getName(), column.getFormerNamesList());
+      }
       if (Tables.hasAddedTime(column)) {
         addedTimes.put(
             column.getName(),
@@ -111,7 +115,14 @@ record ManifestEncoder(MetadataImage image) {
         columnIds,
         table.definition().getNextColumnId(),
         addedTimes,
-        getDropTimeMillis(table.id()));
+        formerNames,
+        isLatestFormat() ? table.events().getLoaderTxnId() : 0,
+        // As an ordinary table, it would pass for the result of its CREATE TABLE AS SELECT.
+        table.awaitsFirstLoad() && !isLatestFormat() ? 1 : getDropTimeMillis(table.id()));
+  }
+
+  private boolean isLatestFormat() {
+    return getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION;
   }
 
   private PartitionLine encodePartition(Partition partition) {
@@ -120,9 +131,7 @@ record ManifestEncoder(MetadataImage image) {
     Staging staging = partition.definition().getStaging();
     // The partitions of an INSERT OVERWRITE end with its statement.
     boolean isTemporary =
-        partition.definition().hasStaging()
-            && staging.getArea().isEmpty()
-            && getFormatVersion() >= ManifestLine.LATEST_FORMAT_VERSION;
+        partition.definition().hasStaging() && staging.getArea().isEmpty() && isLatestFormat();
     return new PartitionLine(
         partition.id(),
         partition.tableId(),
@@ -171,7 +180,9 @@ record ManifestEncoder(MetadataImage image) {
                         write.getPartitionId(), write.getVersion(), write.getBucketsList()))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
-        transaction.getPrecommitTxnIdsList());
+        transaction.getPrecommitTxnIdsList(),
+        isLatestFormat() ? transaction.getDatabaseName() : "",
+        isLatestFormat() ? transaction.getTableName() : "");
   }
 
   private long getDropTimeMillis(long objectId) {

@@ -30,7 +30,7 @@ sealed interface ManifestLine {
   /** Adds what a cluster stores only after its cut-over is final. */
   int FINAL_FORMAT_VERSION = 2;
 
-  /** Adds temporary partitions, and what DDL has done to the rows of a label. */
+  /** Adds temporary partitions, and what feature level 3 stores. */
   int LATEST_FORMAT_VERSION = 3;
 
   record HeaderLine(int formatVersion, long clusterId, long nextId, long nextTxnId)
@@ -70,6 +70,8 @@ sealed interface ManifestLine {
       Map<String, Integer> columnIds,
       int nextColumnId,
       Map<String, String> addedTimes,
+      Map<String, List<String>> formerColumnNames,
+      long loaderTxnId,
       long dropTimeMillis)
       implements ManifestLine {}
 
@@ -96,7 +98,9 @@ sealed interface ManifestLine {
       long precommitTimeoutMillis,
       List<VersionEntry> partitions,
       String rows,
-      List<Long> precommitTxnIds)
+      List<Long> precommitTxnIds,
+      String databaseName,
+      String tableName)
       implements ManifestLine {}
 
   record VersionEntry(long id, long version, List<Integer> buckets) {}

@@ -100,6 +100,8 @@ final class TransactionDecoder {
         UnfinishedTransaction.newBuilder()
             .setStatus(status)
             .setRows(rows)
+            .setDatabaseName(line.databaseName())
+            .setTableName(line.tableName())
             .addAllPrecommitTxnIds(line.precommitTxnIds())
             .setPrecommitTimeoutMillis(line.precommitTimeoutMillis())
             .build());

@@ -43,11 +43,15 @@ public record StorageTier(StorageClient client, Progress progress) {
    */
   @CanIgnoreReturnValue
   public Reply callNode(ReachedNode node, Request.Builder request) {
+    return callNode(node, request, CALL_TIMEOUT);
+  }
+
+  public Reply callNode(ReachedNode node, Request.Builder request, Duration timeout) {
     request.setClusterId(node.info().getClusterId()).setNodeId(node.id());
     Reply reply =
         awaitReply(
             node.address(),
-            client.call(node.address(), TrafficClass.ORDER, request.build(), CALL_TIMEOUT));
+            client.call(node.address(), TrafficClass.ORDER, request.build(), timeout));
     if (reply.getStatus() != Status.OK) {
       throw new YardmasterException(
           ErrorCode.UNAVAILABLE,
