@@ -8,8 +8,11 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.DeletedKeys;
+import io.yardmaster.ingest.lookup.EnlargedRows;
+import io.yardmaster.ingest.lookup.KeyHashCollector;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
+import io.yardmaster.ingest.lookup.ReadValidator;
 import io.yardmaster.ingest.lookup.RowSizeRule;
 import io.yardmaster.ingest.row.PartitionRouter;
 import io.yardmaster.ingest.row.RowConverter;
@@ -24,8 +27,10 @@ import io.yardmaster.ingest.transaction.PartitionedRows;
 import io.yardmaster.ingest.transaction.RowAccounting;
 import io.yardmaster.ingest.transaction.RowBuffer;
 import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.LoadKeys;
 import io.yardmaster.metadata.proto.LoadLabel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -68,6 +73,8 @@ public final class Load implements AutoCloseable {
   private final LocalDateTime localStartTime;
   private final Optional<NewKeyRule> newKeyRule;
   private final Optional<DeletedKeys> deletedKeys;
+  private final Optional<KeyHashCollector> keyHashes;
+  private final EnlargedRows enlargedRows;
 
   /** The options of this load if it commits outside a group. */
   private final CommitOptions ownCommitOptions;
@@ -116,6 +123,14 @@ public final class Load implements AutoCloseable {
                 request.commitOptions().twoPhase())
             : Optional.empty();
     deletedKeys = newKeyRule.map(rule -> new DeletedKeys(rule, lookup.memory()));
+    enlargedRows = new EnlargedRows(lookup.memory());
+    keyHashes =
+        context.getImage().supports(Feature.DISJOINT_KEYS)
+            ? KeyHashCollector.find(
+                request.table(),
+                converter.getSchema(),
+                newKeyRule.isPresent() && request.commitOptions().twoPhase())
+            : Optional.empty();
     ownCommitOptions =
         request
             .commitOptions()
@@ -130,6 +145,14 @@ public final class Load implements AutoCloseable {
   /** Sets whether other loads of the table are about to commit, so that a group waits for them. */
   public void setConcurrentArrivals(boolean hasConcurrentArrivals) {
     this.hasConcurrentArrivals = hasConcurrentArrivals;
+  }
+
+  /**
+   * Lets the load commit at later read versions that {@code validator} confirms. Call it before
+   * adding rows.
+   */
+  public void setReadValidator(ReadValidator validator) {
+    openStream().setReadValidator(validator);
   }
 
   /** Returns the value of CURRENT_TIMESTAMP in this load. */
@@ -198,9 +221,15 @@ public final class Load implements AutoCloseable {
         .ifPresent(
             rule ->
                 lookup.rejectOversizedRows(
-                    rule, request.partitionNames(), rows, selection, createDeadline()));
+                    rule,
+                    enlargedRows,
+                    request.partitionNames(),
+                    rows,
+                    selection,
+                    createDeadline()));
     router.routeRows(rows, selection).forEach(this::bufferRows);
     removedRowCount += selection.getRemovedCount();
+    keyHashes.ifPresent(hashes -> hashes.addRows(rows, selection));
     deletedKeys.ifPresent(keys -> keys.addRows(rows.retainRows(selection::isSelected)));
     // Only a group merges all rows of a load in order, and so can complete a rewritten key.
     if (stream != null || request.commitOptions().twoPhase()) {
@@ -259,12 +288,12 @@ public final class Load implements AutoCloseable {
                 new BufferedLoad(
                     converter.getSchema(),
                     rows,
-                    label,
+                    describeLabel(),
                     ownCommitOptions.twoPhase() ? ownCommitOptions : request.commitOptions(),
                     createDeadline(),
                     newKeyRule.isPresent() ? localStartTime : null,
                     hasConcurrentArrivals))
-            : stream.commit(rows, label, this::createDeadline);
+            : stream.commit(rows, describeLabel(), this::createDeadline);
     memory.finishInput();
     return endWith(
         result.thenApply(
@@ -281,6 +310,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     deletedKeys.ifPresent(DeletedKeys::close);
+    enlargedRows.close();
     if (deferredRows != null) {
       deferredRows.close();
     }
@@ -291,6 +321,16 @@ public final class Load implements AutoCloseable {
       }
       endListener.handleEnd(null, null);
     }
+  }
+
+  private LoadLabel describeLabel() {
+    LoadKeys.Builder builder = LoadKeys.newBuilder();
+    keyHashes.ifPresent(hashes -> hashes.describeKeys(builder));
+    enlargedRows.describeKeys(builder);
+    LoadKeys keys = builder.build();
+    return keys.equals(LoadKeys.getDefaultInstance())
+        ? label
+        : label.toBuilder().setKeys(keys).build();
   }
 
   private CompletableFuture<LoadResult> endWith(CompletableFuture<LoadResult> result) {
@@ -354,11 +394,15 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void writeChunk(PartitionedRows chunk) {
+  private CheckedStream openStream() {
     if (stream == null) {
       stream = new CheckedStream(lookup, converter.getSchema(), ownCommitOptions, newKeyRule);
     }
-    stream.writeRows(chunk, this::createDeadline);
+    return stream;
+  }
+
+  private void writeChunk(PartitionedRows chunk) {
+    openStream().writeRows(chunk, this::createDeadline);
     streamedRowCount += chunk.getRowCount();
     chunk
         .batches()

@@ -8,6 +8,9 @@ import io.yardmaster.protocol.TypeKind;
 
 /** The properties of columns that make a write depend on stored rows. */
 public final class Columns {
+  /** The limit of the strings that writes with long values may leave in one stored row. */
+  public static final int MAX_CHECKED_STRING_BYTES = 12 << 20;
+
   private Columns() {}
 
   /** Returns whether nodes would store a wrong value if a partial update omits it for a new key. */

@@ -114,6 +114,10 @@ public enum Feature {
 
   /** Deletions conflict with the pre-commits whose sums fit only together with the stored ones. */
   SUM_DELETION_CONFLICTS(3),
+  /**
+   * Replay skips {@link #KEY_DELETION_CONFLICTS} for a commit whose keys the master has checked.
+   */
+  DISJOINT_KEYS(3),
   /** A label of a shared transaction lists the partitions of its own load. */
   LABEL_PARTITIONS(3),
   /** A renamed column keeps its former names, under which JSON loads still find it. */

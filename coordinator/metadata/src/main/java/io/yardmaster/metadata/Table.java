@@ -6,6 +6,7 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TableEvents;
 import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,14 @@ public record Table(
         .filter(
             column -> column.getFormerNamesList().stream().anyMatch(columnName::equalsIgnoreCase))
         .findFirst();
+  }
+
+  /** Returns whether a partial update can omit a column that nodes cannot fill for a new key. */
+  public boolean hasKeyDependentUpdates() {
+    return definition.getKeyModel() == KeyModel.UNIQUE
+        && definition.getColumnsList().stream()
+            .skip(definition.getKeyColumnCount())
+            .anyMatch(Columns::lacksStoredDefault);
   }
 
   /** Returns whether CREATE TABLE AS SELECT created the table, and no load has committed since. */

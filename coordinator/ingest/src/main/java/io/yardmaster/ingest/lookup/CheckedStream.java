@@ -47,6 +47,7 @@ public final class CheckedStream {
 
   private StreamingTransaction transaction;
   private boolean dependsOnReads;
+  private @Nullable ReadValidator validator;
 
   private record Completion(NewKeyRule rule, StreamingTransaction transaction) {}
 
@@ -75,6 +76,17 @@ public final class CheckedStream {
                         new StreamingTransaction(
                             lookup.context(), rule.getOutputSchema(), options)))
             .orElse(null);
+  }
+
+  /**
+   * Lets {@code readValidator} advance the read versions of the options. Call it before any write.
+   */
+  public void setReadValidator(ReadValidator readValidator) {
+    validator = readValidator;
+    dependsOnReads = true;
+    options
+        .readVersions()
+        .forEach(read -> readVersions.put(read.getPartitionId(), read.getVersion()));
   }
 
   /** See {@link StreamingTransaction#writeRows}. */
@@ -162,6 +174,9 @@ public final class CheckedStream {
   private boolean advanceReadVersions(LongSupplier deadline) {
     MetadataImage image =
         lookup.awaitCommittedVersions(readVersions.keySet(), deadline.getAsLong());
+    if (validator != null) {
+      return validator.advanceReadVersions(readVersions);
+    }
     boolean areAllValid = true;
     for (Map.Entry<Long, Long> entry : readVersions.entrySet()) {
       Partition partition = PartitionGuard.getLivePartition(image, entry.getKey());

@@ -10,8 +10,10 @@ import io.yardmaster.engine.vector.VectorBuilder;
 import io.yardmaster.ingest.row.RowSelection;
 import io.yardmaster.ingest.transaction.DeleteMarker;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.LoadKeys.EnlargedRow;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringColumns)
     implements LookupRule {
-  private static final int MAX_CHECKED_BYTES = 12 << 20;
+  private static final int MAX_CHECKED_BYTES = Columns.MAX_CHECKED_STRING_BYTES;
   private static final int MAX_UNCHECKED_BYTES = 3 << 20;
 
   /**
@@ -88,8 +90,7 @@ public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringCo
     for (int index = 0; index < rows.getColumnCount(); index++) {
       Vector values = rows.getColumn(index);
       for (int row = 0; Types.isString(values.getType()) && row < rows.getRowCount(); row++) {
-        if (values.getStringLength(row) > MAX_UNCHECKED_BYTES / stringColumns.size()
-            && selection.isSelected(row)) {
+        if (isLong(values.getStringLength(row)) && selection.isSelected(row)) {
           largeRows.set(row);
         }
       }
@@ -97,31 +98,56 @@ public record RowSizeRule(Table table, WriteSchema schema, List<Column> stringCo
     return largeRows;
   }
 
-  /** Rejects each of {@code largeRows} that could exceed the limit together with its stored row. */
-  void rejectRows(Batch rows, BitSet largeRows, StoredRows stored, RowSelection selection) {
+  /**
+   * Rejects each of {@code largeRows} that could exceed the limit together with its stored row and
+   * the load's earlier rows. Adds the others to {@code enlargedRows}.
+   */
+  void rejectRows(
+      Batch rows,
+      BitSet largeRows,
+      StoredRows stored,
+      EnlargedRows enlargedRows,
+      RowSelection selection) {
+    long[] keyHashes = RowHashes.hashRows(rows, table.definition().getKeyColumnCount());
     List<Column> readColumns = getReadColumns();
     DeleteMarker deleteMarker = DeleteMarker.of(table, schema);
     for (int row : largeRows.stream().toArray()) {
       List<@Nullable Object> storedLengths = stored.findValues(stored.getKey(rows, row));
-      if (storedLengths == null || (schema.partial() && deleteMarker.isSet(rows, row))) {
+      if (schema.partial() && deleteMarker.isSet(rows, row)) {
         continue;
       }
+      EnlargedRow.Builder enlarged = enlargedRows.getRow(keyHashes[row]).toBuilder();
       long byteCount = 0;
       for (Column column : stringColumns) {
         int readIndex = readColumns.indexOf(column);
         int writtenIndex = schema.columns().indexOf(column);
+        int writtenBytes =
+            Math.max(
+                enlarged.getWrittenBytesByColumnIdOrDefault(column.getColumnId(), 0),
+                writtenIndex < 0 ? 0 : rows.getColumn(writtenIndex).getStringLength(row));
+        if (isLong(writtenBytes)) {
+          enlarged.putWrittenBytesByColumnId(column.getColumnId(), writtenBytes);
+        }
         byteCount +=
             Math.max(
-                readIndex < 0 ? 0 : Values.toLong(requireNonNull(storedLengths.get(readIndex))),
-                writtenIndex < 0 ? 0 : rows.getColumn(writtenIndex).getStringLength(row));
+                readIndex < 0 || storedLengths == null
+                    ? 0
+                    : Values.toLong(requireNonNull(storedLengths.get(readIndex))),
+                writtenBytes);
       }
       if (byteCount > MAX_CHECKED_BYTES) {
         selection.rejectRow(
             row,
             "with the stored values of its key, the row's strings would have %d bytes, expected at most %d"
                 .formatted(byteCount, MAX_CHECKED_BYTES));
+      } else {
+        enlargedRows.putRow(enlarged.setStringBytes((int) byteCount).build());
       }
     }
+  }
+
+  private boolean isLong(int byteCount) {
+    return byteCount > MAX_UNCHECKED_BYTES / stringColumns.size();
   }
 
   private static Vector measureStrings(Vector strings) {

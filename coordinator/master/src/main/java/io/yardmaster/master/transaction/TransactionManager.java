@@ -279,7 +279,9 @@ public final class TransactionManager {
     MetadataImage image = term.getImage();
     long txnId = commit.getTxnId();
     JournalRecord.Builder record =
-        JournalRecord.newBuilder().setCommit(createJournaledCommit(commit, image));
+        JournalRecord.newBuilder()
+            .setCommit(
+                createJournaledCommit(unjournaledConflicts.replaceKeysWithResult(commit), image));
     List<Long> nodeIds = commit.getStaged().getNodeIdsList();
     if (proposedTxnIds.contains(txnId) || image.unfinishedTransactions().containsKey(txnId)) {
       // Replay repeats its decision. An abort would undo a pre-commit that it has accepted.

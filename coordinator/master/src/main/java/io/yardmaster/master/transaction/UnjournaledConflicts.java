@@ -1,5 +1,6 @@
 package io.yardmaster.master.transaction;
 
+import io.yardmaster.metadata.proto.LoadLabel;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.term.Term;
@@ -16,7 +17,6 @@ import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import io.yardmaster.protocol.KeyModel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,7 @@ final class UnjournaledConflicts {
   private record PendingWrite(long txnId, boolean isPrecommit, PartitionWrite write) {}
 
   private final Term term;
+  private final KeyConflicts keyConflicts;
 
   /**
    * A deletion that committed at level 1 up to this journal index may be unknown to this master.
@@ -51,6 +52,7 @@ final class UnjournaledConflicts {
 
   UnjournaledConflicts(Term term) {
     this.term = term;
+    keyConflicts = new KeyConflicts(term);
     MetadataImage image = term.getImage();
     unknownDeletionIndex = image.journalIndex();
     image.unfinishedTransactions().values().stream()
@@ -66,6 +68,17 @@ final class UnjournaledConflicts {
         : commit.toBuilder().clearPartitions().addAllPartitions(described).build();
   }
 
+  /** Returns {@code commit} with the result of comparing its keys, instead of the keys. */
+  Commit replaceKeysWithResult(Commit commit) {
+    if (commit.getLabelsList().stream().noneMatch(LoadLabel::hasKeys)) {
+      return commit;
+    }
+    Commit.Builder result =
+        commit.toBuilder().setHasDisjointKeys(keyConflicts.hasDisjointKeys(commit));
+    result.getLabelsBuilderList().forEach(LoadLabel.Builder::clearKeys);
+    return result.build();
+  }
+
   Optional<String> findConflict(Commit commit) {
     if (commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0)) {
       return Optional.empty(); // A second phase was checked at its pre-commits.
@@ -76,11 +89,13 @@ final class UnjournaledConflicts {
                 findDeletionConflict(commit, write)
                     .or(() -> findSumConflict(commit, write))
                     .stream())
-        .findFirst();
+        .findFirst()
+        .or(() -> keyConflicts.findRowSizeConflict(commit));
   }
 
   /** Tracks a commit that is being journaled, until {@link #finishTransaction}. */
   void addCommit(Commit commit) {
+    keyConflicts.addCommit(commit);
     boolean isDescribed = commit.getMasterChecks().getDescribedWritesCount() > 0;
     boolean isPrecommit = commit.getPrecommitTimeoutMillis() > 0;
     for (PartitionWrite write : listWrites(commit)) {
@@ -95,6 +110,7 @@ final class UnjournaledConflicts {
 
   /** Idempotent. */
   void finishTransaction(long txnId, boolean isCommitted) {
+    keyConflicts.finishTransaction(txnId);
     for (PendingWrite pending : pendingByTxnId.removeAll(txnId)) {
       PartitionWrite write = pending.write();
       pendingByPartitionId.remove(write.getPartitionId(), pending);
@@ -177,18 +193,14 @@ final class UnjournaledConflicts {
 
   private void inheritPrecommit(UnfinishedTransaction transaction) {
     TransactionStatus precommit = transaction.getStatus();
+    keyConflicts.inheritPrecommit(precommit);
     Table table = term.getImage().catalog().tables().get(precommit.getTableId());
     if (table == null) {
       return;
     }
     TableDefinition definition = table.definition();
     boolean mayLackEffects = mayLackEffects(transaction);
-    boolean mayNeedKeys =
-        mayLackEffects
-            && definition.getKeyModel() == KeyModel.UNIQUE
-            && definition.getColumnsList().stream()
-                .skip(definition.getKeyColumnCount())
-                .anyMatch(Columns::lacksStoredDefault);
+    boolean mayNeedKeys = mayLackEffects && table.hasKeyDependentUpdates();
     boolean hasSums =
         definition.getColumnsList().stream()
             .map(ColumnDefinition::getColumn)

@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.replay;
 
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -13,6 +14,9 @@ import java.util.function.LongPredicate;
  */
 record KeyDeletionReplay(MetadataDelta delta) {
   Optional<PartitionWrite> findConflictingWrite(Commit commit) {
+    if (commit.getHasDisjointKeys() && delta.toImage().supports(Feature.DISJOINT_KEYS)) {
+      return Optional.empty();
+    }
     long tableId = commit.getTableId();
     LongPredicate hasPendingUpdate =
         delta.indexWrites(

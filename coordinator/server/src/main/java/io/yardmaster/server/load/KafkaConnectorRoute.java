@@ -1,7 +1,6 @@
 package io.yardmaster.server.load;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
 import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.stream.LoadBody;
@@ -9,9 +8,9 @@ import io.yardmaster.server.http.HttpCall;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRoute;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,16 +21,16 @@ import org.slf4j.LoggerFactory;
  * Protects Doris's Kafka connector from two replies that make it commit offsets of rows that were
  * not loaded. It takes any status but 200 for a success, so it gets no other. It discards its
  * buffer after a failure, so a load that can be retried is repeated here until its timeout.
+ *
+ * <p>A load of a {@link LoadSender} that would duplicate its rows is repeated too, from when it may
+ * have committed until it is visible.
  */
 final class KafkaConnectorRoute implements HttpRoute {
   private static final Logger logger = LoggerFactory.getLogger(KafkaConnectorRoute.class);
-  private static final String LABEL_SEPARATOR = "__KC_";
+
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
   private static final long SPOOL_CAPACITY_BYTES = 2L << 30;
   private static final long MEAN_RETRY_DELAY_MILLIS = 1000;
-
-  private static final ImmutableSet<String> LOADED_STATUSES =
-      ImmutableSet.of("Success", "Publish Timeout");
 
   /** Creates the route that runs one attempt of a load. */
   @FunctionalInterface
@@ -41,34 +40,50 @@ final class KafkaConnectorRoute implements HttpRoute {
 
   private final AttemptFactory attempts;
   private final SpoolSpace spoolSpace;
+  private final SpoolFile.Factory spoolFiles;
 
   KafkaConnectorRoute(AttemptFactory attempts) {
     this(attempts, new SpoolSpace(SPOOL_CAPACITY_BYTES));
   }
 
   KafkaConnectorRoute(AttemptFactory attempts, SpoolSpace spoolSpace) {
+    this(attempts, spoolSpace, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  KafkaConnectorRoute(AttemptFactory attempts, SpoolSpace spoolSpace, Path spoolDirectory) {
+    spoolFiles = new SpoolFile.Factory(spoolDirectory);
     this.attempts = attempts;
     this.spoolSpace = spoolSpace;
   }
 
   @Override
   public CompletionStage<HttpReply> handleCall(HttpCall call) throws IOException {
-    if (!isFromConnector(call)) {
+    LoadSender sender = LoadSender.identifySender(call);
+    if (sender == LoadSender.OTHER || sender == LoadSender.RETRIES_TAKEN_LABEL) {
       return attempts
-          .createAttempt(new HttpLoadBody(call.body()), /* isRepeated= */ false)
+          .createAttempt(
+              new HttpLoadBody(call.body()),
+              /* isRepeated= */ sender == LoadSender.RETRIES_TAKEN_LABEL)
           .handleCall(call);
     }
+    boolean isKafka = sender == LoadSender.KAFKA_CONNECTOR;
     // Only a common label keeps two attempts from both taking effect.
-    String label = findLabel(call).orElseGet(() -> UUID.randomUUID().toString());
-    try (SpooledLoadBody spooled = new SpooledLoadBody(call.body(), spoolSpace)) {
-      return repeatLoad(call.withHeader("label", label), spooled).withStatus(200).toFuture();
+    String label = LoadSender.findLabel(call).orElseGet(() -> UUID.randomUUID().toString());
+    try (SpooledLoadBody spooled =
+        new SpooledLoadBody(call.body(), spoolSpace, spoolFiles.createFile())) {
+      HttpReply reply = repeatLoad(call.withHeader("label", label), spooled, isKafka);
+      return (isKafka ? reply.withStatus(200) : reply).toFuture();
     } catch (IOException | RuntimeException e) {
+      if (!isKafka) {
+        throw e;
+      }
       logger.error("A load of the Kafka connector failed", e);
       return HttpReply.ofEnvelope(200, 500, "Internal Error", e.getMessage()).toFuture();
     }
   }
 
-  private HttpReply repeatLoad(HttpCall call, SpooledLoadBody body) throws IOException {
+  private HttpReply repeatLoad(HttpCall call, SpooledLoadBody body, boolean isKafka)
+      throws IOException {
     Duration timeout =
         call.findHeader("timeout")
             .map(Ints::tryParse)
@@ -84,22 +99,25 @@ final class KafkaConnectorRoute implements HttpRoute {
                   .handleCall(call)
                   .toCompletableFuture());
       String status = reply.getJsonMember("Status");
-      if (LOADED_STATUSES.contains(status)) {
+      boolean isUnpublished = status.equals("Publish Timeout");
+      if (status.equals("Success") || (isUnpublished && isKafka)) {
         return reply;
       }
-      if (status.equals("Unknown")) {
+      if (isUnpublished || status.equals("Unknown")) {
         unknownOutcome = reply;
       }
       // A later attempt's failure does not stop an earlier one from taking effect.
       HttpReply finalReply = Objects.requireNonNullElse(unknownOutcome, reply);
-      if (!reply.isRetryable()) {
+      if (!(isUnpublished || reply.isRetryable()) || (!isKafka && unknownOutcome == null)) {
         return finalReply;
       }
       Duration delay =
           Duration.ofMillis(ThreadLocalRandom.current().nextLong(2 * MEAN_RETRY_DELAY_MILLIS));
       if (stopwatch.elapsed().plus(delay).compareTo(timeout) >= 0 || !body.awaitRepetition(delay)) {
         logger.warn(
-            "Giving up the Kafka connector's load with label={} after attemptCount={} in {}; without max.retries=0 the connector may skip its rows",
+            isKafka
+                ? "Giving up the Kafka connector's load with label={} after attemptCount={} in {}; without max.retries=0 the connector may skip its rows"
+                : "Giving up the load with label={} after attemptCount={} in {}; its sender may duplicate its rows",
             call.findHeader("label").orElse(""),
             attemptCount,
             stopwatch);
@@ -107,22 +125,5 @@ final class KafkaConnectorRoute implements HttpRoute {
       }
       body.setEarlierAttemptTime(stopwatch.elapsed());
     }
-  }
-
-  private static Optional<String> findLabel(HttpCall call) {
-    return call.findHeader("label").filter(label -> !label.isEmpty());
-  }
-
-  /** With group_commit the connector sends no label, and only its HTTP library identifies it. */
-  private static boolean isFromConnector(HttpCall call) {
-    return call.findHeader("authorization").isPresent()
-        && findLabel(call)
-            .map(label -> label.contains(LABEL_SEPARATOR))
-            .orElseGet(
-                () ->
-                    call.findHeader("group_commit").isPresent()
-                        && call.findHeader("user-agent")
-                            .orElse("")
-                            .startsWith("Apache-HttpClient"));
   }
 }

@@ -8,11 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +26,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   private final RequestBody request;
   private final LoadBody source;
   private final SpoolSpace space;
-  private @Nullable FileChannel file;
+  private final SpoolFile file;
   private long reservedBytes;
   private long spooledBytes;
   private long spaceDeadlineNanos;
@@ -43,7 +39,8 @@ final class SpooledLoadBody implements LoadBody, Closeable {
 
   private boolean repeatable = true;
 
-  SpooledLoadBody(RequestBody request, SpoolSpace space) {
+  SpooledLoadBody(RequestBody request, SpoolSpace space, SpoolFile file) {
+    this.file = file;
     this.request = request;
     source = new HttpLoadBody(request);
     this.space = space;
@@ -103,7 +100,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
       public int read(byte[] destination, int offset, int length) throws IOException {
         int byteCount;
         if (position < spooledBytes) {
-          byteCount = openFile().read(ByteBuffer.wrap(destination, offset, length), position);
+          byteCount = file.readBytes(ByteBuffer.wrap(destination, offset, length), position);
         } else {
           byteCount = readSource(destination, offset, length);
         }
@@ -121,9 +118,7 @@ final class SpooledLoadBody implements LoadBody, Closeable {
   @Override
   public void close() throws IOException {
     space.release(reservedBytes);
-    if (file != null) {
-      file.close();
-    }
+    file.close();
   }
 
   /**
@@ -190,26 +185,6 @@ final class SpooledLoadBody implements LoadBody, Closeable {
       return false;
     }
     spooledBytes += bytes.remaining();
-    try {
-      while (bytes.hasRemaining()) {
-        openFile().write(bytes);
-      }
-      return true;
-    } catch (IOException e) {
-      logger.warn("Cannot copy a load's body to java.io.tmpdir", e);
-      return false;
-    }
-  }
-
-  private FileChannel openFile() throws IOException {
-    if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile("yardmaster-load-", ""),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
-    }
-    return file;
+    return file.tryAppend(bytes);
   }
 }

@@ -16,7 +16,9 @@ import io.yardmaster.server.http.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +200,77 @@ class KafkaConnectorRouteTest {
         .doesNotContain("Loaded");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "User-Agent: Vector/0.53.0\r\nlabel: vector_freight_scans_1",
+        "User-Agent: rest-client/2.1.0 (linux x86_64) jruby/9.4.5.0\r\ngroup_commit: sync_mode"
+      })
+  void senderWithoutStableLabelGetsNoReplyBeforeItsLoadIsVisible(String headers)
+      throws IOException {
+    Iterator<String> statuses = List.of("Unknown", "Publish Timeout", "Success").iterator();
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (_, _) ->
+            _ -> {
+              String status = statuses.next();
+              return HttpReply.ofJson(
+                      status.equals("Unknown") ? 503 : 200, Map.of("Status", status))
+                  .toFuture();
+            };
+
+    assertThat(sendLoad(attempts, headers, /* closesOutput= */ false)).contains("Success");
+  }
+
+  @Test
+  void vectorGetsRefusalAtOnce() throws IOException {
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (_, isRepeated) ->
+            _ ->
+                HttpReply.ofJson(503, Map.of("Status", isRepeated ? "Success" : "Fail")).toFuture();
+
+    assertThat(sendLoad(attempts, "User-Agent: Vector/0.53.0", /* closesOutput= */ false))
+        .startsWith("HTTP/1.1 503")
+        .contains("Fail");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "logstash_freight_scans_20260305_101500_123_546b0d46-c438-4526-baf6-574c83f849d6, true",
+    "scans-0042, false"
+  })
+  void onlyLabelOfLogstashCountsAsItsOwnRepetition(String label, boolean expected)
+      throws IOException {
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (_, isRepeated) -> _ -> HttpReply.ofText(200, "" + isRepeated).toFuture();
+
+    assertThat(
+            sendLoad(
+                attempts,
+                "User-Agent: rest-client/2.1.0\r\nlabel: " + label,
+                /* closesOutput= */ false))
+        .endsWith("" + expected);
+  }
+
+  @Test
+  void repeatsLoadIfSpoolDirectoryIsUnwritable(@TempDir Path directory) throws IOException {
+    String rows = "1,Cork\n".repeat(30_000);
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              byte[] bytes =
+                  body.openStream(Duration.ofMinutes(1), () -> {})
+                      .readNBytes(isRepeated ? Integer.MAX_VALUE : 2);
+              return HttpReply.ofText(
+                      isRepeated ? 200 : 503, "isComplete=" + new String(bytes, UTF_8).equals(rows))
+                  .toFuture();
+            };
+    KafkaConnectorRoute route =
+        new KafkaConnectorRoute(attempts, new SpoolSpace(1 << 20), directory.resolve("missing"));
+
+    assertThat(sendLoad(route, CONNECTOR_LABEL, rows, /* closesOutput= */ false))
+        .endsWith("isComplete=true");
+  }
+
   private static String sendLoad(
       KafkaConnectorRoute.AttemptFactory attempts, String headers, boolean closesOutput)
       throws IOException {
@@ -223,9 +297,10 @@ class KafkaConnectorRouteTest {
             "\r\n",
             "PUT /load HTTP/1.0",
             "Authorization: Basic cm9vdDo=",
-            "User-Agent: Apache-HttpClient/4.5.13",
             "Content-Length: " + contentLength,
-            headers,
+            headers.startsWith("User-Agent")
+                ? headers
+                : "User-Agent: Apache-HttpClient/4.5.13\r\n" + headers,
             "",
             body);
     try (ThreadEventLoop clock = new ThreadEventLoop("timers");

@@ -3,9 +3,12 @@ package io.yardmaster.statement.write;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.PartitionVersion;
@@ -72,6 +75,24 @@ record PartitionSelector(MetadataImage image, Table table) {
                 matchingIds.contains(partition.id())
                     || (partition.isEmpty()
                         && partition.committedVersion() > Partition.INITIAL_VERSION));
+  }
+
+  /**
+   * Returns whether a pre-commit needs keys in {@code partitionIds}, and others can be deleted
+   * beside it.
+   */
+  boolean hasPrecommittedUpdate(List<Long> partitionIds) {
+    return image.supports(Feature.DISJOINT_KEYS)
+        && image.unfinishedTransactions().values().stream()
+            .map(UnfinishedTransaction::getStatus)
+            .filter(
+                status ->
+                    status.getTableId() == table.id()
+                        && status.getState() == TransactionState.PRECOMMITTED)
+            .flatMap(status -> status.getPartitionsList().stream())
+            .anyMatch(
+                write ->
+                    write.getKeysReadIndex() > 0 && partitionIds.contains(write.getPartitionId()));
   }
 
   static PartitionVersion createVersion(Partition partition, long version) {

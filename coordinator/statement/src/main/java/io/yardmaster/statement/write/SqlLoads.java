@@ -1,5 +1,6 @@
 package io.yardmaster.statement.write;
 
+import java.util.Optional;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -78,8 +79,18 @@ final class SqlLoads {
       LoadRequest request,
       Supplier<@Nullable Batch> source,
       StatementContext context) {
+    return loadRows(loads, request, source, Optional.empty(), context);
+  }
+
+  static StatementResult loadRows(
+      LoadService loads,
+      LoadRequest request,
+      Supplier<@Nullable Batch> source,
+      Optional<RewriteValidator> validator,
+      StatementContext context) {
     context.getTrace().setLoad(request);
     try (Load load = loads.beginLoad(request)) {
+      validator.ifPresent(load::setReadValidator);
       long rowCount = 0;
       for (Batch batch = source.get(); batch != null; batch = source.get()) {
         load.appendRows(batch);

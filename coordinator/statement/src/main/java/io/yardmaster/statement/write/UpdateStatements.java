@@ -1,5 +1,6 @@
 package io.yardmaster.statement.write;
 
+import java.util.function.Function;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeName;
@@ -91,6 +92,12 @@ public final class UpdateStatements {
   /** The partitions whose rows the last attempt read or deleted. */
   private List<Long> attemptPartitionIds = List.of();
 
+  /** Whether the last attempt wrote rows, which a later one could validate. */
+  private boolean wasRewrite;
+
+  /** Whether attempts are too slow for a hold, so that only their validation runs during one. */
+  private boolean validatesRows;
+
   public UpdateStatements(StatementContext context, QueryRunner queries, LoadService loads) {
     this.context = context;
     this.queries = queries;
@@ -178,13 +185,16 @@ public final class UpdateStatements {
                   partitionNames, table.toStorageSchema().getColumnsList(), compiled.orElseThrow())
               .toList();
       attemptPartitionIds = Lists.transform(partitions, Partition::id);
+      // The master can compare only the keys of delete markers with those of a pre-commit.
       Optional<StatementResult> result =
-          deletion.tryDeleteRows(
-              table,
-              partitions,
-              predicate.get(),
-              compiled.orElseThrow(),
-              selector.findDeletePreconditions(partitions, isRetry));
+          selector.hasPrecommittedUpdate(attemptPartitionIds)
+              ? Optional.empty()
+              : deletion.tryDeleteRows(
+                  table,
+                  partitions,
+                  predicate.get(),
+                  compiled.orElseThrow(),
+                  selector.findDeletePreconditions(partitions, isRetry));
       if (result.isPresent() || definition.getKeyModel() != KeyModel.UNIQUE) {
         return result.orElseThrow(() -> deletion.createLimitError(table));
       }
@@ -228,25 +238,30 @@ public final class UpdateStatements {
       Table table = context.getTable(Privilege.LOAD_PRIV, name);
       Duration holdEnd = context.getElapsedTime().plus(COMMIT_HOLD_TIME);
       try {
+        wasRewrite = false;
         return statement.execute(table, /* isRetry= */ attempt > 1);
       } catch (YardmasterException e) {
         boolean outlastedHold = attempt > 1 && context.getElapsedTime().compareTo(holdEnd) > 0;
         if (e.getCode() != ErrorCode.CONFLICT
-            || outlastedHold
+            || validatesRows
+            || (outlastedHold && !wasRewrite)
             || attempt == MAX_ATTEMPTS
             || !awaitCommittedVersions()) {
           throw e;
         }
+        validatesRows = outlastedHold;
       }
-      context.awaitResult(
-          context
-              .getCluster()
-              .master()
-              .executeAdminRequest(
-                  AdminRequest.newBuilder()
-                      .setHoldCommitsTableId(table.id())
-                      .addAllAwaitedPartitionIds(attemptPartitionIds)
-                      .build()));
+      if (!validatesRows) {
+        context.awaitResult(
+            context
+                .getCluster()
+                .master()
+                .executeAdminRequest(
+                    AdminRequest.newBuilder()
+                        .setHoldCommitsTableId(table.id())
+                        .addAllAwaitedPartitionIds(attemptPartitionIds)
+                        .build()));
+      }
       context.discardImage();
     }
   }
@@ -300,18 +315,25 @@ public final class UpdateStatements {
                 sequence.stream().map(column -> referenceColumn(rewrite.source(), column)))
             .<SelectItem>map(value -> new SelectItem.SingleColumn(value, null, "value"))
             .toList();
-    QueryPlan plan =
-        queries.planQuery(
-            context,
-            new Query(
-                new QueryBody.Select(
-                    false,
-                    items,
-                    joinSource(rewrite),
-                    rewrite.condition(),
-                    List.of(),
-                    null,
-                    null)));
+    Function<List<String>, QueryPlan> planner =
+        partitionNames ->
+            queries.planQuery(
+                context,
+                new Query(
+                    new QueryBody.Select(
+                        false,
+                        items,
+                        joinSource(rewrite, partitionNames),
+                        rewrite.condition(),
+                        List.of(),
+                        null,
+                        null)));
+    QueryPlan plan = planner.apply(List.of());
+    wasRewrite = true;
+    Optional<RewriteValidator> validator =
+        validatesRows
+            ? Optional.of(new RewriteValidator(context, queries, table, planner))
+            : Optional.empty();
     List<PartitionVersion> readVersions =
         new PartitionSelector(context.getImage(), table).findReadVersions(plan.root());
     attemptPartitionIds = Lists.transform(readVersions, PartitionVersion::getPartitionId);
@@ -327,20 +349,30 @@ public final class UpdateStatements {
           request,
           () -> {
             Batch rows = result.nextBatch();
+            if (rows != null && validator.isPresent()) {
+              validator.get().addRows(rows);
+            }
             return rows == null || sequence.isEmpty()
                 ? rows
                 : checkSequenceValues(rows, request, sequence.get());
           },
+          validator,
           context);
     }
   }
 
-  private TableReference joinSource(Rewrite rewrite) {
+  /** Unless they are empty, {@code partitionNames} replace those of the statement. */
+  private TableReference joinSource(Rewrite rewrite, List<String> partitionNames) {
+    TableReference source =
+        partitionNames.isEmpty()
+            ? rewrite.source()
+            : new TableReference.NamedTable(
+                rewrite.source().name(), partitionNames, rewrite.source().alias());
     return rewrite.joinedRelations().isEmpty()
-        ? rewrite.source()
+        ? source
         : new TableReference.Join(
             TableReference.JoinType.INNER,
-            rewrite.source(),
+            source,
             trees.buildCrossJoins(rewrite.joinedRelations()),
             false,
             List.of(),

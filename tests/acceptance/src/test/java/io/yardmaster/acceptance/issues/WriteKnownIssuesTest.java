@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.yardmaster.testing.TestCluster;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,20 +21,6 @@ class WriteKnownIssuesTest {
           + ONE_BUCKET;
   private static final String CREATE_ORDERS =
       "CREATE TABLE orders (k INT, customer INT NOT NULL, status INT) UNIQUE KEY(k)" + ONE_BUCKET;
-
-  @Test
-  @ExpectedToFail(
-      value = "RC5: a pre-committed partial update blocks the deletion of other keys",
-      withExceptions = KnownIssueError.class)
-  void deletesOtherKeyBesidePrecommit() {
-    IssueDatabase database =
-        IssueDatabase.create(CREATE_ORDERS, "INSERT INTO orders VALUES (1, 7, 0), (2, 7, 0)");
-    long transactionId = database.loadRows("orders", "1,1", PRECOMMITTED_UPDATE);
-    List<String> errors = database.trySql("DELETE FROM orders WHERE k = 2");
-    database.commitLoad(transactionId);
-
-    assertCorrectBehavior(() -> assertThat(errors).isEmpty());
-  }
 
   @Test
   @ExpectedToFail(

@@ -1,0 +1,174 @@
+package io.yardmaster.master.transaction;
+
+import io.yardmaster.metadata.Feature;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import io.yardmaster.master.term.Term;
+import io.yardmaster.metadata.Columns;
+import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LoadKeys;
+import io.yardmaster.metadata.proto.LoadKeys.EnlargedRow;
+import io.yardmaster.metadata.proto.LoadLabel;
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Compares the {@link LoadKeys} of concurrent writes. Only the master that received a commit knows
+ * its keys, so an inherited pre-commit, which has no labels here, may have any.
+ */
+final class KeyConflicts {
+  private static final long ANY_KEY_HASH = 0;
+
+  private final Term term;
+  private final RecentCommits deletionsAndUpdates;
+  private final RecentCommits enlargements;
+
+  KeyConflicts(Term term) {
+    this.term = term;
+    deletionsAndUpdates = new RecentCommits(term);
+    enlargements = new RecentCommits(term);
+  }
+
+  void inheritPrecommit(TransactionStatus precommit) {
+    addCommit(
+        Commit.newBuilder()
+            .setTxnId(precommit.getTxnId())
+            .setTableId(precommit.getTableId())
+            .addAllPartitions(precommit.getPartitionsList())
+            .build());
+  }
+
+  void addCommit(Commit commit) {
+    if (commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0)) {
+      return; // The pre-commits stand for their second phase.
+    }
+    if (deletesKeys(commit) || getKeysReadIndex(commit) > 0) {
+      deletionsAndUpdates.addCommit(commit);
+    }
+    if (commit.getLabelsCount() == 0
+        || commit.getLabelsList().stream()
+            .anyMatch(label -> label.getKeys().getEnlargedRowsCount() > 0)) {
+      enlargements.addCommit(commit);
+    }
+  }
+
+  void finishTransaction(long txnId) {
+    deletionsAndUpdates.finishTransaction(txnId);
+    enlargements.finishTransaction(txnId);
+  }
+
+  /** Returns {@code Commit.has_disjoint_keys}, which is false if it does not matter. */
+  boolean hasDisjointKeys(Commit commit) {
+    boolean deletesKeys = deletesKeys(commit);
+    long readIndex = getKeysReadIndex(commit);
+    if ((!deletesKeys && readIndex == 0) || !term.getImage().supports(Feature.DISJOINT_KEYS)) {
+      return false;
+    }
+    if (deletesKeys
+        && deletionsAndUpdates
+            .streamConcurrentCommits(commit, Long.MAX_VALUE)
+            .anyMatch(other -> mayDeleteRequiredKey(commit, other))) {
+      return false;
+    }
+    return readIndex == 0
+        || (deletionsAndUpdates.isCompleteSince(readIndex)
+            && deletionsAndUpdates
+                .streamConcurrentCommits(commit, readIndex)
+                .noneMatch(other -> mayDeleteRequiredKey(other, commit)));
+  }
+
+  /**
+   * Returns a reason if strings that the lookups of {@code commit} missed could make a row too
+   * large.
+   */
+  Optional<String> findRowSizeConflict(Commit commit) {
+    return commit.getLabelsList().stream()
+        .filter(
+            label -> label.getKeys().getEnlargedRowsCount() > 0 && mayExceedRowSize(commit, label))
+        .findFirst()
+        .map(
+            label ->
+                "together with a concurrent or pre-committed write, the strings of a row with label=%s could exceed %d bytes"
+                    .formatted(label.getLabel(), Columns.MAX_CHECKED_STRING_BYTES));
+  }
+
+  private boolean mayExceedRowSize(Commit commit, LoadLabel label) {
+    List<Commit> concurrent =
+        Stream.concat(
+                Stream.of(commit),
+                enlargements.streamConcurrentCommits(commit, label.getResolutionIndex()))
+            .toList();
+    if (!enlargements.isCompleteSince(label.getResolutionIndex())
+        || concurrent.stream().anyMatch(other -> other.getLabelsCount() == 0)) {
+      return true;
+    }
+    ListMultimap<Long, EnlargedRow> otherRowsByKeyHash = ArrayListMultimap.create();
+    concurrent.stream()
+        .flatMap(other -> other.getLabelsList().stream())
+        .filter(other -> !other.getLabel().equals(label.getLabel()))
+        .flatMap(other -> other.getKeys().getEnlargedRowsList().stream())
+        .forEach(row -> otherRowsByKeyHash.put(row.getKeyHash(), row));
+    return label.getKeys().getEnlargedRowsList().stream()
+        .anyMatch(
+            row ->
+                computeMaxStringBytes(row, otherRowsByKeyHash) > Columns.MAX_CHECKED_STRING_BYTES);
+  }
+
+  private static long computeMaxStringBytes(
+      EnlargedRow row, ListMultimap<Long, EnlargedRow> otherRowsByKeyHash) {
+    boolean coversAllKeys = row.getKeyHash() == ANY_KEY_HASH;
+    Map<Integer, Integer> addedBytesByColumnId = new HashMap<>();
+    for (EnlargedRow other :
+        coversAllKeys
+            ? otherRowsByKeyHash.values()
+            : Iterables.concat(
+                otherRowsByKeyHash.get(row.getKeyHash()), otherRowsByKeyHash.get(ANY_KEY_HASH))) {
+      other
+          .getWrittenBytesByColumnIdMap()
+          .forEach(
+              (columnId, byteCount) -> {
+                int countedBytes =
+                    coversAllKeys ? 0 : row.getWrittenBytesByColumnIdOrDefault(columnId, 0);
+                addedBytesByColumnId.merge(
+                    columnId, Math.max(0, byteCount - countedBytes), Math::max);
+              });
+    }
+    return row.getStringBytes()
+        + addedBytesByColumnId.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  private static boolean mayDeleteRequiredKey(Commit deletion, Commit update) {
+    if (!deletesKeys(deletion) || getKeysReadIndex(update) == 0) {
+      return false;
+    }
+    if (update.getLabelsCount() != 1
+        || !update.getLabels(0).getKeys().hasRequired()
+        || deletion.getLabelsCount() == 0) {
+      return true;
+    }
+    List<Long> requiredHashes = update.getLabels(0).getKeys().getRequired().getValuesList();
+    return deletion.getLabelsList().stream()
+        .map(LoadLabel::getKeys)
+        .anyMatch(
+            keys ->
+                !keys.hasDeleted()
+                    || keys.getDeleted().getValuesList().stream()
+                        .anyMatch(hash -> Collections.binarySearch(requiredHashes, hash) >= 0));
+  }
+
+  private static boolean deletesKeys(Commit commit) {
+    return commit.getPartitionsList().stream().anyMatch(PartitionWrite::getDeletesKeys);
+  }
+
+  /** All partitions of a commit have the same one. */
+  private static long getKeysReadIndex(Commit commit) {
+    return commit.getPartitionsCount() == 0 ? 0 : commit.getPartitions(0).getKeysReadIndex();
+  }
+}
