@@ -17,4 +17,4 @@ Nodes ignore a row whose sequence value is lower than the stored one. An UPDATE 
 did not change, so it is refused.
 
 The test runs 30 increments from three coordinators against 30 inserts into the same partition, and expects exactly 30.
-The remaining limit: an UPDATE that takes more than 2 s on partitions under continuous load fails, and changes nothing.
+The remaining limit: an UPDATE whose read of the partitions under continuous load takes more than 2 s fails, and changes nothing ([RC4](bugs/rc4.md)).

@@ -14,5 +14,9 @@ without a copy, as before.
 
 **Test:** `KafkaConnectorRouteTest.loadWaitsForSpaceInFullSpool`.
 
-**Remaining:** Without `max.retries=0`, the connector still loses a buffer if its coordinator dies, a row is invalid, an outage
-outlasts these timeouts, or a refusal meets a full `java.io.tmpdir`.
+**Full disk:** If `java.io.tmpdir` takes no more bytes, the copy continues in up to a sixteenth of the heap (`SpoolFile`).
+`repeatsLoadIfSpoolDirectoryIsUnwritable` was written with that fix.
+
+**Not fixable here:** The connector discards its buffer before it sends it, so without `max.retries=0` any failure loses it. A dead coordinator sends
+no reply. An invalid row must fail, or `Success` would be false. A body that fits neither disk nor heap cannot be repeated. Repeating without a
+timeout was rejected: the load of a sender that vanished without a close would overwrite its successor's rows hours later.

@@ -15,5 +15,9 @@ GiB at a time. The load then writes them one partition after the other. Rows kee
 **Test.** `HeapExhaustionTest.keepsNodeAvailableDuringUnsortedLoad`. `keepsTheOrderOfRowsThatItSortsByPartition` checks the new path, and
 was not run before the fix.
 
-**Remaining.** A sorted load still leaves one run for each bucket and chunk. Nothing bounds their total, so tens of gigabytes for each node,
-into partitions of hundreds of buckets, can fill a heap of 1 GiB.
+**Second fix.** A sorted load still left one run for each bucket and chunk. Chunks of 65 to 4,096 tablets are now sorted by tablet, so each GiB leaves
+about one run for each tablet and one for each chunk. A tester's lead was also right: a load failed if the spill space was below 1 GiB.
+It now writes what it has sorted, and reuses the space. Test: `SortedLoadTest`, which is tagged `long` and also sorts a two-phase partial update.
+It checks the rows and the spilling; no load of tens of gigabytes was run.
+
+**Limit.** The frozen node keeps every run in its heap, so that still grows with the stored data.

@@ -12,5 +12,7 @@ so the others cannot fill the frame.
 
 **Test.** `WriteOutcomeTest.keepsRowReadableThatSeveralWritesFill`.
 
-**What remains.** The lookup is no condition of the commit. Concurrent or pre-committed writes, or rows of one aggregating load,
-that together add several MiB to different columns of one key can still exceed the frame.
+**Second fix.** The lookup missed concurrent and pre-committed writes, and the load's own earlier rows. A load now tracks its long values by
+key hash and column (`EnlargedRows`), and sends them with its commit. The master adds those of concurrent writes, and refuses the commit
+retryably above 12 MiB (`KeyConflicts`). Its state is soft, so such a load also fails if it spans a failover, or meets an inherited pre-commit in its partition.
+Tests: `KeyConflictTest.keepsRowReadableThatPrecommitsFill` and `rejectsRowsOfOneLoadThatFillOneKey`.

@@ -55,6 +55,12 @@ public final class Load implements AutoCloseable {
 
   private static final int MAX_PARTITION_COUNT_OF_SORTED_CHUNK = 2;
 
+  /** Even a chunk of one partition is worth sorting if it leaves more runs. */
+  private static final int MAX_RUN_COUNT_OF_SORTED_CHUNK = 64;
+
+  /** A chunk with more runs would fill the index of {@link DeferredRows} too soon. */
+  private static final int MAX_RUN_COUNT_FOR_TABLET_SORT = 4096;
+
   /** Told once, with neither argument if the load was closed before its commit. */
   @FunctionalInterface
   interface EndListener {
@@ -275,7 +281,9 @@ public final class Load implements AutoCloseable {
   /** Commits, and completes once the load is visible or the publish timeout has passed. */
   public CompletableFuture<LoadResult> commit() {
     if (deferredRows != null) {
-      deferredRows.appendChunk(buffer.takeRows());
+      finishChunk();
+    }
+    if (deferredRows != null) {
       writeDeferredRows();
     }
     PartitionedRows rows = buffer.takeRows();
@@ -357,18 +365,31 @@ public final class Load implements AutoCloseable {
 
   /** Writes the buffered rows, or defers them if they would leave too many runs on the nodes. */
   private void finishChunk() {
-    PartitionedRows chunk = buffer.takeRows();
+    writeOrDeferChunk(buffer.takeRows());
+  }
+
+  private void writeOrDeferChunk(PartitionedRows chunk) {
     // Once rows are deferred, all later ones must follow them.
-    if (deferredRows == null
-        && chunk.batches().size() > MAX_PARTITION_COUNT_OF_SORTED_CHUNK
-        && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
-      deferredRows = new DeferredRows(memory.createSpillFile(), converter.getSchema().getTypes());
+    if (deferredRows == null && runCount > tabletCount + MAX_EXCESS_RUN_COUNT) {
+      long chunkRunCount = countRuns(chunk);
+      if (chunk.batches().size() > MAX_PARTITION_COUNT_OF_SORTED_CHUNK
+          || chunkRunCount > MAX_RUN_COUNT_OF_SORTED_CHUNK) {
+        deferredRows =
+            new DeferredRows(
+                memory.createSpillFile(),
+                converter.getSchema(),
+                chunkRunCount > MAX_RUN_COUNT_FOR_TABLET_SORT ? _ -> 1 : this::getBucketCount);
+      }
     }
     if (deferredRows == null) {
       writeChunk(chunk);
       return;
     }
-    deferredRows.appendChunk(chunk);
+    if (!deferredRows.tryAppendChunk(chunk)) {
+      writeDeferredRows();
+      writeOrDeferChunk(chunk);
+      return;
+    }
     memory.setIndexBytes(deferredRows.getHeapBytes());
     if (deferredRows.isFull()) {
       writeDeferredRows();
@@ -404,9 +425,17 @@ public final class Load implements AutoCloseable {
   private void writeChunk(PartitionedRows chunk) {
     openStream().writeRows(chunk, this::createDeadline);
     streamedRowCount += chunk.getRowCount();
-    chunk
-        .batches()
-        .forEach((id, rows) -> runCount += Math.min(rows.getRowCount(), getBucketCount(id)));
+    runCount += countRuns(chunk);
+  }
+
+  /** Returns an upper bound of the tablets that have rows in {@code chunk}. */
+  private long countRuns(PartitionedRows chunk) {
+    return converter.getSchema().distributionColumnIds().isEmpty()
+        ? chunk.batches().size()
+        : chunk.batches().entrySet().stream()
+            .mapToLong(
+                entry -> Math.min(entry.getValue().getRowCount(), getBucketCount(entry.getKey())))
+            .sum();
   }
 
   private int getBucketCount(long partitionId) {

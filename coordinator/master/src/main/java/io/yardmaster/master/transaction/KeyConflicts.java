@@ -1,11 +1,11 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.metadata.Feature;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Columns;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadKeys;
 import io.yardmaster.metadata.proto.LoadKeys.EnlargedRow;

@@ -1,6 +1,5 @@
 package io.yardmaster.master.transaction;
 
-import io.yardmaster.metadata.proto.LoadLabel;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.term.Term;
@@ -12,6 +11,7 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TransactionState;

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import java.util.Optional;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.Futures;
 import io.yardmaster.common.YardmasterException;
@@ -17,6 +16,7 @@ import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import java.util.function.Function;
 import static io.yardmaster.sql.Syntax.createUnsupportedError;
 import static io.yardmaster.sql.Syntax.decodeIdentifier;
 import static io.yardmaster.sql.Syntax.decodeName;
@@ -57,6 +56,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

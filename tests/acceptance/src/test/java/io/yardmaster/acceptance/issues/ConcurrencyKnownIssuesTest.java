@@ -1,6 +1,5 @@
 package io.yardmaster.acceptance.issues;
 
-import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,24 +20,6 @@ class ConcurrencyKnownIssuesTest {
   @AutoClose private TestCluster testCluster;
   private LocalCluster cluster;
   private IssueDatabase database;
-
-  @Test
-  @ExpectedToFail(
-      value = "RC4: a long UPDATE always conflicts with continuous loads of other keys",
-      withExceptions = KnownIssueError.class)
-  void updatesLargeTableBesideLoadsOfOtherKeys() {
-    startCluster(1, 3);
-    database.executeSql(
-        "CREATE TABLE scans (k BIGINT, status INT) UNIQUE KEY(k)" + ONE_BUCKET,
-        "INSERT INTO scans SELECT number, 1 FROM numbers('number' = '8000000')");
-    try (var _ =
-        new RepeatedRequests(1, Duration.ofMillis(200), () -> database.sendLoad("scans", "-1,0"))) {
-      assertCorrectBehavior(
-          () ->
-              assertThat(database.trySql("UPDATE scans SET status = 2 WHERE status = 1"))
-                  .isEmpty());
-    }
-  }
 
   @Test
   @ExpectedToFail(
