@@ -14,7 +14,7 @@ without a copy, as before.
 
 **Test:** `KafkaConnectorRouteTest.loadWaitsForSpaceInFullSpool`.
 
-**Full disk:** If `java.io.tmpdir` takes no more bytes, the copy continues in up to a sixteenth of the heap (`SpoolFile`).
+**Full disk:** If `java.io.tmpdir` takes no more bytes, the copy continues in up to half of `max_load_memory` (`SpoolFile`).
 `repeatsLoadIfSpoolDirectoryIsUnwritable` was written with that fix.
 
 **Not fixable here:** The connector discards its buffer before it sends it, so without `max.retries=0` any failure loses it. A dead coordinator sends

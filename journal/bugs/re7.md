@@ -10,5 +10,8 @@ Found by a review of the project's own records. With a full recycle bin, a faile
 
 **Test.** `WriteOutcomeTest.failedCreateTableAsSelectNeedsNoRecycleBin`.
 
-**What remains.** Levels 1 and 2. A failed load still keeps its empty automatic partitions until the limit needs their room:
-dropping them at once would fail the other open loads that have routed rows to them.
+**Levels 1 and 2.** The master now turns the drop into a forced one if no transaction has used the table, with no commit in flight
+(`CatalogChangeRaceTest.purgesOnlyTableWithoutCommitInFlight`).
+
+**By design.** A failed load keeps its empty automatic partitions until the limit needs their room: dropping them at once would fail the other
+open loads that have routed rows to them.

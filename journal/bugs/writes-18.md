@@ -6,4 +6,6 @@
 - **Fix.** The statement also drops a table that has its own `loader_txn_id` after the creation has failed.
 - **Cost.** None.
 - **Test.** `ConcurrentWriteTest`, which is tagged `long`. It was not run before the fix; the tester's script showed the bug.
-- **Remains.** Levels 1 and 2, and a creation with an unknown outcome that takes effect after the statement has ended. Drop the table then.
+- **Second fix.** The error for late replicas now names the table, so the statement drops it at every feature level. After any other failure of the creation, it
+  aborts its `loader_txn_id`, and the master drops such a table even if it appears later (`CatalogChangeRaceTest.dropsTableThatIsCreatedAfterItsLoaderWasAborted`).
+- **Limit.** Below level 3 no record marks the table, so one stays after a creation with an unknown outcome.

@@ -179,10 +179,7 @@ public final class RemoteMasterClient implements MasterClient {
         .handle(
             (_, failure) -> {
               if (failure != null) {
-                throw new YardmasterException(
-                    ErrorCode.REPLICA_UNAVAILABLE,
-                    "The partitions are in the catalog, but too few backends have created their replicas. They take loads once the backends return",
-                    failure);
+                throw new LateReplicasException(outcome.getObjectId(), failure);
               }
               return outcome;
             });

@@ -3,8 +3,10 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.OutcomeReply;
+import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Column;
@@ -247,6 +249,37 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     executeCommand(createRename(stagingId, "events"));
 
     assertThat(executeCommit(load).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
+  void dropsTableThatIsCreatedAfterItsLoaderWasAborted() {
+    raiseFeatureLevel(3);
+    long loaderTxnId = createCommit().getTxnId();
+    appendRecord(JournalRecord.newBuilder().setAbort(Abort.newBuilder().setTxnId(loaderTxnId)));
+    Command.Builder creation = defineTable("late");
+    creation.getCreateTableBuilder().setLoaderTxnId(loaderTxnId);
+    assertThat(executeCommand(creation).getErrorCode()).isEmpty();
+
+    loop.runFor(Duration.ofSeconds(6));
+
+    assertThat(term.getImage().catalog().findTable(DATABASE, "late")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void purgesOnlyTableWithoutCommitInFlight(int level) {
+    raiseFeatureLevel(level);
+    var _ = sendCommit(createCommit());
+
+    for (long tableId : List.of(liveId, stagingId)) {
+      executeCommand(
+          Command.newBuilder()
+              .setDropTable(
+                  Command.DropTable.newBuilder().setTableId(tableId).setForceIfUnused(true)));
+    }
+
+    assertThat(term.getImage().catalog().recycleBin()).containsOnlyKeys(liveId);
+    assertThat(term.getImage().catalog().tables()).containsOnlyKeys(liveId);
   }
 
   private void renameDatabase(String name, String newName) {

@@ -88,6 +88,7 @@ final class CsvRowReader {
             consumer.acceptRow(lineNumber, row);
           } else if (recordCount == 1) {
             fieldIndexes = mapHeader(line);
+            declareDeleteMarkers();
           }
         }
       } catch (InvalidRowException e) {
@@ -249,6 +250,15 @@ final class CsvRowReader {
       return "if lines end with a separator, list the fields and a placeholder in the header columns";
     }
     return "list the file's fields in the header columns, or check column_separator and skip_lines";
+  }
+
+  private void declareDeleteMarkers() {
+    for (int i = 0; i < fieldIndexes.length; i++) {
+      if (InputFields.isDeleteMarker(
+          CharMatcher.anyOf("\" ").trimFrom(String.valueOf(values.get(i))))) {
+        consumer.declareDeleteMarker(fieldIndexes[i]);
+      }
+    }
   }
 
   /** Maps by name. Only a client's own list of fields can rename a header's names by position. */

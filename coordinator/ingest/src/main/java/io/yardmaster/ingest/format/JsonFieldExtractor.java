@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
 import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
@@ -61,6 +62,11 @@ final class JsonFieldExtractor {
         node = node.children.computeIfAbsent(step, _ -> new TrieNode());
       }
       node.fieldIndexes.add(i);
+      if (!matchesByName
+          && Iterables.getLast(paths.get(i).steps(), null) instanceof Member(String key)
+          && InputFields.isDeleteMarker(key)) {
+        consumer.declareDeleteMarker(i);
+      }
     }
   }
 
@@ -125,7 +131,10 @@ final class JsonFieldExtractor {
       if (!node.children.isEmpty()) {
         try (JsonParser copy = JsonRowReader.FACTORY.createParser(text)) {
           copy.nextToken();
+          // A marker within the copied text is data.
+          String earlierMarker = row.getUnreadDeleteMarker();
           visitChildren(copy, node);
+          row.setUnreadDeleteMarker(earlierMarker);
         }
       }
     } else {

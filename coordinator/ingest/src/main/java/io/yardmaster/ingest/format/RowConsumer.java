@@ -17,6 +17,9 @@ public interface RowConsumer {
     return Optional.empty();
   }
 
+  /** Reports that the input calls a field a delete marker, whichever name the load gives it. */
+  default void declareDeleteMarker(int fieldIndex) {}
+
   /** The reader reuses {@code row} after this call. */
   void acceptRow(long lineNumber, TextRow row);
 

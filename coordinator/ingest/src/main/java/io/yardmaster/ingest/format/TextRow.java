@@ -44,7 +44,7 @@ public final class TextRow {
     return unreadDeleteMarker;
   }
 
-  void setUnreadDeleteMarker(String name) {
+  void setUnreadDeleteMarker(@Nullable String name) {
     unreadDeleteMarker = name;
   }
 

@@ -69,6 +69,15 @@ public record PartitionCreator(ClusterContext cluster, int maxPartitionCount) {
     return partitions;
   }
 
+  /** Blocks, and returns the table's partitions with all acknowledged DDL. */
+  PartitionIndex fetchPartitions(long tableId) {
+    return Futures.await(cluster.metadata().awaitReadBarrier())
+        .catalog()
+        .findTable(tableId)
+        .map(Table::partitions)
+        .orElse(PartitionIndex.EMPTY);
+  }
+
   private void enforcePartitionLimit(Table table, int addedCount, LongSet retainedIds) {
     int excessCount = table.partitions().size() + addedCount - maxPartitionCount;
     if (excessCount <= 0) {

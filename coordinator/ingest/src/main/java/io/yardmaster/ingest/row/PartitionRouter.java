@@ -1,6 +1,9 @@
 package io.yardmaster.ingest.row;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Values;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
@@ -22,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Finds the partition of each row of one load, and creates automatic partitions on the way. */
@@ -60,6 +64,8 @@ public final class PartitionRouter {
     if (table.definition().getPartitioning().getAutomatic() && allowedPartitionIds.isEmpty()) {
       createMissingPartitions(keys, selection);
     }
+    Supplier<PartitionIndex> currentPartitions =
+        Suppliers.memoize(() -> creator.fetchPartitions(table.id()));
     Map<Long, IntArrayList> rowsByPartition = new TreeMap<>();
     Optional<PartitionIndex.Entry> partition = Optional.empty();
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -70,6 +76,13 @@ public final class PartitionRouter {
         continue;
       }
       if (partition.isEmpty()) {
+        if (allowedPartitionIds.isEmpty()
+            && currentPartitions.get().findByKey(createKey(keys, row)).isPresent()) {
+          throw new YardmasterException(
+              ErrorCode.CONFLICT,
+              "The partition for %s was added after the load had begun. Retry the load"
+                  .formatted(describeKey(keys, row)));
+        }
         selection.rejectRow(row, "the table has no partition for " + describeKey(keys, row));
       } else if (!allowedPartitionIds.isEmpty()
           && !allowedPartitionIds.contains(partition.get().id())) {

@@ -56,6 +56,9 @@ final class ColumnMapping {
   private final List<Integer> columnSlots = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
 
+  /** The fields that only the header where may read. */
+  private final BitSet placeholderSlots = new BitSet(0);
+
   /** The fields that can mark a row as deleted without deleting it. */
   private final List<Integer> ignoredMarkerSlots = new ArrayList<>();
 
@@ -168,6 +171,13 @@ final class ColumnMapping {
             .filter(column -> fieldIndex != sequenceSlot || column.getDefaultCurrentTimestamp());
   }
 
+  /** A placeholder may discard a marker only if the marked row would overwrite no stored one. */
+  void declareDeleteMarker(int fieldIndex) {
+    if (placeholderSlots.get(fieldIndex) && table.definition().hasDeleteMarkerColumnId()) {
+      ignoredMarkerSlots.add(fieldIndex);
+    }
+  }
+
   boolean isSequenceSource(int fieldIndex) {
     return sequenceSources.get(fieldIndex);
   }
@@ -257,6 +267,7 @@ final class ColumnMapping {
   /** Runs before the header where is bound, because a filter on a marker deletes no row. */
   private void findIgnoredMarkers() {
     for (int slot = 0; slot < fields.names().size(); slot++) {
+      placeholderSlots.set(slot, !usedSlots.get(slot));
       // Without strict_mode, a marker that is no BOOLEAN becomes NULL.
       if (InputFields.isDeleteMarker(fields.names().get(slot))
           && (!usedSlots.get(slot) || (slot == findMarkerSlot() && !options.strict()))) {

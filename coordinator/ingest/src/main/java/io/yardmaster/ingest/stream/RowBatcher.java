@@ -170,6 +170,11 @@ final class RowBatcher implements RowConsumer {
     }
   }
 
+  @Override
+  public void declareDeleteMarker(int fieldIndex) {
+    mapping.declareDeleteMarker(fieldIndex);
+  }
+
   private void flushFullBatch() {
     if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();

@@ -211,6 +211,14 @@ public final class StreamLoader {
 
     StreamLoadReply createReply(LoadResult result, @Nullable Throwable thrown) {
       YardmasterException failure = thrown == null ? null : YardmasterException.from(thrown);
+      if (hasBegun && failure != null && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        // Another table may have taken the name, so a retry can succeed.
+        failure =
+            new YardmasterException(
+                ErrorCode.TRANSACTION_ABORTED,
+                "Table '%s' was dropped or replaced during the load".formatted(request.table()),
+                failure);
+      }
       if (!hasBegun) {
         loader.loads.recordEarlyFailure(stopwatch.elapsed());
       }

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.Staging;
+import io.yardmaster.metadata.proto.TransactionState;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -128,11 +129,18 @@ public final class CatalogMaintenance {
   }
 
   /**
-   * Returns whether the coordinator of the table's CREATE TABLE AS SELECT died before its commit.
+   * Returns whether the table's CREATE TABLE AS SELECT has failed, or its coordinator died before
+   * its commit.
    */
-  private static boolean isAbandoned(Table table, MetadataImage image) {
+  private boolean isAbandoned(Table table, MetadataImage image) {
     return table.awaitsFirstLoad()
-        && !image.isIdBlockOpen(table.events().getLoaderTxnId())
+        && (!image.isIdBlockOpen(table.events().getLoaderTxnId())
+            || term.getEnvironment()
+                    .stateMachine()
+                    .getHistory(image)
+                    .getTransaction(table.events().getLoaderTxnId())
+                    .getState()
+                == TransactionState.ABORTED)
         && image.unfinishedTransactions().values().stream()
             .noneMatch(transaction -> transaction.getStatus().getTableId() == table.id());
   }

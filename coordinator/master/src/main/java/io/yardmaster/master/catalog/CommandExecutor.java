@@ -92,7 +92,9 @@ public final class CommandExecutor {
 
   private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
     try {
-      Command completed = resolveGeneratedPartitions(request.getCommand());
+      Command completed =
+          resolveGeneratedPartitions(
+              CatalogConflicts.resolvePurge(request.getCommand(), term.getImage()));
       proposeWithinLimits(
           request.toBuilder()
               .setCommand(completed)

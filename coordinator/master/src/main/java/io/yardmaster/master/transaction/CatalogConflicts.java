@@ -36,7 +36,10 @@ public final class CatalogConflicts {
     return switch (command.getKindCase()) {
       case SWAP_TABLES, RENAME_TABLE, RENAME_DATABASE, RECOVER -> true;
       case DROP_DATABASE -> isDropUnchecked || command.getDropDatabase().getForce();
-      case DROP_TABLE -> isDropUnchecked || command.getDropTable().getForce();
+      case DROP_TABLE ->
+          isDropUnchecked
+              || command.getDropTable().getForce()
+              || command.getDropTable().getForceIfUnused();
       case DROP_PARTITIONS -> isDropUnchecked || command.getDropPartitions().getForce();
       case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
       case TRUNCATE -> command.getTruncate().getForce();
@@ -93,6 +96,21 @@ public final class CatalogConflicts {
                     .setVersion(Partition.INITIAL_VERSION)
                     .build())
         .toList();
+  }
+
+  /** Decides {@code DropTable.force_if_unused}. No commit may be in flight. */
+  public static Command resolvePurge(Command command, MetadataImage image) {
+    Command.DropTable drop = command.getDropTable();
+    if (!drop.getForceIfUnused()) {
+      return command;
+    }
+    boolean isUnused =
+        image.partitions().values().stream()
+            .filter(partition -> partition.tableId() == drop.getTableId())
+            .allMatch(image.createUnusedPartitionFilter());
+    return command.toBuilder()
+        .setDropTable(drop.toBuilder().clearForceIfUnused().setForce(isUnused))
+        .build();
   }
 
   /** Returns {@code commit} without the names that replay does not store. */

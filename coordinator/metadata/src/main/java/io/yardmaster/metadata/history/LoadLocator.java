@@ -103,8 +103,25 @@ public final class LoadLocator {
     return listMemberships(load.getTableId(), loadIndex).stream()
         .filter(membership -> membership.lineageId() == lineageId)
         .findFirst()
-        .map(membership -> getPresenceSince(membership.journalIndex(), load, table))
+        .map(membership -> getPresenceInLineage(membership, load, table))
         .orElse(LoadPresence.OTHER_TABLE);
+  }
+
+  /** A staging table may have lost the rows before it joined the lineage. */
+  private LoadPresence getPresenceInLineage(
+      Membership membership, TransactionStatus load, Table table) {
+    TableLineage joined =
+        getLineages(load.getTableId())
+            .getOrDefault(membership.journalIndex(), TableLineage.getDefaultInstance());
+    if (joined.getTruncateIndex() > load.getJournalIndex()) {
+      return LoadPresence.REMOVED;
+    }
+    LoadPresence presence = getPresenceSince(membership.journalIndex(), load, table);
+    return presence == LoadPresence.PRESENT
+            && load.getPartitionsCount() > 0
+            && joined.getPartitionRemovalIndex() > load.getJournalIndex()
+        ? LoadPresence.POSSIBLY_REMOVED
+        : presence;
   }
 
   /** Decides by the table's events alone, for rows whose current partitions are unknown. */

@@ -40,10 +40,17 @@ record LabelReplay(MetadataDelta delta) {
 
   private void joinLineage(long tableId, long predecessorId, boolean isSwappedOut) {
     inheritEvents(tableId, predecessorId);
+    MetadataImage before = delta.history.image();
+    TableEvents ownEvents =
+        before.supports(Feature.LABEL_LINEAGES)
+            ? before.catalog().getTable(tableId).events()
+            : TableEvents.getDefaultInstance();
     TableLineage lineage =
         TableLineage.newBuilder()
             .setOriginalTableId(delta.history.getOriginalTableId(predecessorId))
             .setSwappedOut(isSwappedOut)
+            .setTruncateIndex(ownEvents.getTruncateIndex())
+            .setPartitionRemovalIndex(ownEvents.getPartitionRemovalIndex())
             .build();
     delta.writeHistory(history -> history.putLineage(tableId, lineage));
   }

@@ -236,6 +236,20 @@ class LabelInheritanceTest extends ReplayTestBase {
     assertThat(getHistory(image).findLabel(databaseId, "batch")).isEmpty();
   }
 
+  @Test
+  void truncatedLoadOfStagingTableStaysRemovedAcrossSwaps() {
+    raiseFeatureLevel(3);
+    createTable("staging");
+    TransactionStatus load = loadTable("staging");
+
+    for (int i = 0; i < 3; i++) {
+      truncateTable("staging");
+      swapTables("events", "staging");
+
+      assertThat(getPresence(load, "events")).isEqualTo("REMOVED");
+    }
+  }
+
   private void recoverPartition(String name) {
     Command.Recover.Builder recovery =
         Command.Recover.newBuilder()

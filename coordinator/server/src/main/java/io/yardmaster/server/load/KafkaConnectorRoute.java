@@ -2,6 +2,7 @@ package io.yardmaster.server.load;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Ints;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.common.Futures;
 import io.yardmaster.ingest.stream.LoadBody;
 import io.yardmaster.server.http.HttpCall;
@@ -35,23 +36,25 @@ final class KafkaConnectorRoute implements HttpRoute {
   /** Creates the route that runs one attempt of a load. */
   @FunctionalInterface
   interface AttemptFactory {
-    HttpRoute createAttempt(LoadBody body, boolean isRepeated);
+    /** With {@code ownsLabel}, an earlier attempt may have taken the label, which is a success. */
+    HttpRoute createAttempt(LoadBody body, boolean ownsLabel);
   }
 
   private final AttemptFactory attempts;
   private final SpoolSpace spoolSpace;
   private final SpoolFile.Factory spoolFiles;
 
-  KafkaConnectorRoute(AttemptFactory attempts) {
-    this(attempts, new SpoolSpace(SPOOL_CAPACITY_BYTES));
+  KafkaConnectorRoute(AttemptFactory attempts, Budget loadMemory) {
+    this(
+        attempts,
+        loadMemory,
+        new SpoolSpace(SPOOL_CAPACITY_BYTES),
+        Path.of(System.getProperty("java.io.tmpdir")));
   }
 
-  KafkaConnectorRoute(AttemptFactory attempts, SpoolSpace spoolSpace) {
-    this(attempts, spoolSpace, Path.of(System.getProperty("java.io.tmpdir")));
-  }
-
-  KafkaConnectorRoute(AttemptFactory attempts, SpoolSpace spoolSpace, Path spoolDirectory) {
-    spoolFiles = new SpoolFile.Factory(spoolDirectory);
+  KafkaConnectorRoute(
+      AttemptFactory attempts, Budget loadMemory, SpoolSpace spoolSpace, Path spoolDirectory) {
+    spoolFiles = new SpoolFile.Factory(spoolDirectory, loadMemory);
     this.attempts = attempts;
     this.spoolSpace = spoolSpace;
   }
@@ -63,7 +66,7 @@ final class KafkaConnectorRoute implements HttpRoute {
       return attempts
           .createAttempt(
               new HttpLoadBody(call.body()),
-              /* isRepeated= */ sender == LoadSender.RETRIES_TAKEN_LABEL)
+              /* ownsLabel= */ sender == LoadSender.RETRIES_TAKEN_LABEL)
           .handleCall(call);
     }
     boolean isKafka = sender == LoadSender.KAFKA_CONNECTOR;
@@ -95,7 +98,7 @@ final class KafkaConnectorRoute implements HttpRoute {
       HttpReply reply =
           Futures.await(
               attempts
-                  .createAttempt(body, /* isRepeated= */ attemptCount > 1)
+                  .createAttempt(body, /* ownsLabel= */ unknownOutcome != null)
                   .handleCall(call)
                   .toCompletableFuture());
       String status = reply.getJsonMember("Status");

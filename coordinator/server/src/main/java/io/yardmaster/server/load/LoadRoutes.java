@@ -1,6 +1,7 @@
 package io.yardmaster.server.load;
 
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.ingest.LoadService;
@@ -29,7 +30,7 @@ public final class LoadRoutes {
             cluster,
             new StreamLoader(cluster.metadata(), loads, binder, timeZone),
             sessions.getDiagnostics())
-        .addRoutes(router, authentication);
+        .addRoutes(router, authentication, admission.getMemory(MemoryShare.LOADS));
     new TransactionRoutes(cluster, loads).addRoutes(router, authentication);
     new ConnectorRoutes(cluster.metadata(), cluster.health()).addRoutes(router, authentication);
     HttpRoute query = authentication.requireUser(new QueryRoute(sessions, admission));

@@ -1,6 +1,7 @@
 package io.yardmaster.server.load;
 
-import com.google.common.primitives.Ints;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.Reservation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,28 +25,29 @@ final class SpoolFile implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(SpoolFile.class);
   private static final int BLOCK_OVERHEAD_BYTES = 96;
 
-  /** Its files share one sixteenth of the heap. Thread-safe. */
-  record Factory(Path directory, Semaphore freeHeapBytes) {
-    Factory(Path directory) {
-      this(directory, new Semaphore(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)));
-    }
-
+  /** Its files leave at least half of {@code memory} free. Thread-safe. */
+  record Factory(Path directory, Budget memory) {
     SpoolFile createFile() {
       return new SpoolFile(this);
     }
   }
 
   private final Factory factory;
+  private final Reservation reservation;
   private final NavigableMap<Long, byte[]> heapBlocksByPosition = new TreeMap<>();
   private @Nullable FileChannel channel;
   private long sizeBytes;
-  private int heapBytes;
+  private long heapBytes;
 
   private SpoolFile(Factory factory) {
     this.factory = factory;
+    reservation = new Reservation(factory.memory());
   }
 
-  /** Returns false if neither the disk nor the heap takes {@code bytes}. */
+  /**
+   * Returns false if neither the disk nor the heap takes {@code bytes}. The copy is then
+   * unreadable.
+   */
   boolean tryAppend(ByteBuffer bytes) {
     try {
       while (heapBlocksByPosition.isEmpty() && bytes.hasRemaining()) {
@@ -59,13 +60,16 @@ final class SpoolFile implements Closeable {
     if (!bytes.hasRemaining()) {
       return true;
     }
-    if (!factory.freeHeapBytes().tryAcquire(bytes.remaining() + BLOCK_OVERHEAD_BYTES)) {
+    heapBytes += bytes.remaining() + BLOCK_OVERHEAD_BYTES;
+    if (!reservation.tryGrowTo(heapBytes, factory.memory().getLimit() / 2)) {
+      heapBlocksByPosition.clear();
+      reservation.release();
       return false;
     }
     byte[] block = new byte[bytes.remaining()];
     bytes.get(block);
     heapBlocksByPosition.put(sizeBytes, block);
-    heapBytes += block.length + BLOCK_OVERHEAD_BYTES;
+
     sizeBytes += block.length;
     return true;
   }
@@ -84,8 +88,7 @@ final class SpoolFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    factory.freeHeapBytes().release(heapBytes);
-    heapBytes = 0;
+    reservation.release();
     if (channel != null) {
       channel.close();
     }

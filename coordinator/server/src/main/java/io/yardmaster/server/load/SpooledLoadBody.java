@@ -9,8 +9,6 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Copies a body to a temporary file while it is read, so that each stream starts at its beginning.
@@ -18,7 +16,6 @@ import org.slf4j.LoggerFactory;
  * be overwritten.
  */
 final class SpooledLoadBody implements LoadBody, Closeable {
-  private static final Logger logger = LoggerFactory.getLogger(SpooledLoadBody.class);
 
   /** A close can be read only after the body that precedes it. */
   private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(200);

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
+import io.yardmaster.admission.Budget;
 import io.yardmaster.cluster.ClusterContext;
 import io.yardmaster.cluster.MetadataView;
 import io.yardmaster.common.CoordinatorSettings;
@@ -65,20 +66,21 @@ final class StreamLoadRoutes {
             cluster.settings().get(CoordinatorSettings.RPC_ADDRESS));
   }
 
-  void addRoutes(HttpRouter router, BasicAuthentication authentication) {
+  void addRoutes(HttpRouter router, BasicAuthentication authentication, Budget loadMemory) {
     router.addRoute(
         "PUT",
         "/api/{db}/{table}/_stream_load",
         new KafkaConnectorRoute(
-            (body, isRepeated) ->
+            (body, ownsLabel) ->
                 authentication.requireUser(
-                    (call, identity) -> runLoad(call, identity, body, isRepeated),
-                    loader::recordRefusal)));
+                    (call, identity) -> runLoad(call, identity, body, ownsLabel),
+                    loader::recordRefusal),
+            loadMemory));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
 
   private CompletableFuture<HttpReply> runLoad(
-      HttpCall call, Identity identity, LoadBody body, boolean isRepeated) {
+      HttpCall call, Identity identity, LoadBody body, boolean ownsLabel) {
     if (call.findHeader("content-length")
         .or(() -> call.findHeader("transfer-encoding"))
         .isEmpty()) {
@@ -100,7 +102,7 @@ final class StreamLoadRoutes {
             image -> identity.checkPrivilege(image, Privilege.LOAD_PRIV, database, table));
     return loader
         .runLoad(request)
-        .thenApply(reply -> isRepeated ? reply.withDuplicateAsSuccess() : reply)
+        .thenApply(reply -> ownsLabel ? reply.withDuplicateAsSuccess() : reply)
         .thenApply(
             reply -> {
               recordLoad(request, identity, reply);

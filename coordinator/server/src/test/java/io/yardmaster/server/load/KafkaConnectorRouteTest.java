@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.yardmaster.admission.Admission;
+import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.ingest.stream.LoadBody;
 import io.yardmaster.server.http.HttpReply;
 import io.yardmaster.server.http.HttpRoute;
 import io.yardmaster.server.http.HttpRouter;
@@ -21,12 +24,15 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +40,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaConnectorRouteTest {
+  @AutoClose private static final ThreadEventLoop CLOCK = new ThreadEventLoop("memory-timers");
+  private static final Budget MEMORY =
+      new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), CLOCK)
+          .getMemory(MemoryShare.LOADS);
   private static final String CONNECTOR_LABEL =
       "label: scans__KC_0__KC_freight_scans__KC_41__KC_1700000000000";
   private static final HttpRoute UNKNOWN_OUTCOME = _ -> HttpReply.ofText(503, "Unknown").toFuture();
@@ -79,7 +89,8 @@ class KafkaConnectorRouteTest {
   }
 
   @Test
-  void loadWaitsForSpaceInFullSpool() throws IOException, InterruptedException {
+  void loadWaitsForSpaceInFullSpool(@TempDir Path directory)
+      throws IOException, InterruptedException {
     SpoolSpace space = new SpoolSpace(16);
     assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
     Runnable endOtherLoadDuringWait =
@@ -100,7 +111,7 @@ class KafkaConnectorRouteTest {
 
     assertThat(
             sendLoad(
-                new KafkaConnectorRoute(attempts, space),
+                new KafkaConnectorRoute(markRepetitions(attempts), MEMORY, space, directory),
                 CONNECTOR_LABEL,
                 "1,Cork",
                 /* closesOutput= */ false))
@@ -115,16 +126,19 @@ class KafkaConnectorRouteTest {
     CompletableFuture<HttpReply> uploadReply = new CompletableFuture<>();
     KafkaConnectorRoute route =
         new KafkaConnectorRoute(
-            (body, isRepeated) ->
-                _ -> {
-                  var _ = body.openStream(Duration.ofSeconds(2), () -> {}).readNBytes(6);
-                  if (body.estimateLength() > 6) {
-                    startedUploads.countDown();
-                    return uploadReply;
-                  }
-                  return HttpReply.ofText(isRepeated ? 200 : 503, isRepeated ? "Loaded" : "Refused")
-                      .toFuture();
-                });
+            markRepetitions(
+                (body, isRepeated) ->
+                    _ -> {
+                      var _ = body.openStream(Duration.ofSeconds(2), () -> {}).readNBytes(6);
+                      if (body.estimateLength() > 6) {
+                        startedUploads.countDown();
+                        return uploadReply;
+                      }
+                      return HttpReply.ofText(
+                              isRepeated ? 200 : 503, isRepeated ? "Loaded" : "Refused")
+                          .toFuture();
+                    }),
+            MEMORY);
     try (ExecutorService senders = Executors.newCachedThreadPool()) {
       try {
         for (int length : new int[] {1 << 30, (1 << 30) - 1}) {
@@ -193,7 +207,7 @@ class KafkaConnectorRouteTest {
 
     assertThat(
             sendLoad(
-                new KafkaConnectorRoute(attempts),
+                new KafkaConnectorRoute(markRepetitions(attempts), MEMORY),
                 CONNECTOR_LABEL,
                 "x".repeat(2 << 20),
                 /* closesOutput= */ true))
@@ -245,8 +259,9 @@ class KafkaConnectorRouteTest {
 
     assertThat(
             sendLoad(
-                attempts,
+                new KafkaConnectorRoute(attempts, MEMORY),
                 "User-Agent: rest-client/2.1.0\r\nlabel: " + label,
+                "1,Cork",
                 /* closesOutput= */ false))
         .endsWith("" + expected);
   }
@@ -265,16 +280,46 @@ class KafkaConnectorRouteTest {
                   .toFuture();
             };
     KafkaConnectorRoute route =
-        new KafkaConnectorRoute(attempts, new SpoolSpace(1 << 20), directory.resolve("missing"));
+        new KafkaConnectorRoute(
+            markRepetitions(attempts),
+            MEMORY,
+            new SpoolSpace(1 << 20),
+            directory.resolve("missing"));
 
     assertThat(sendLoad(route, CONNECTOR_LABEL, rows, /* closesOutput= */ false))
         .endsWith("isComplete=true");
   }
 
+  @ParameterizedTest
+  @CsvSource({"Fail, false", "Unknown, true"})
+  void repetitionOwnsTakenLabelOnlyAfterUnknownOutcome(String firstStatus, boolean expected)
+      throws IOException {
+    List<Boolean> ownerships = new CopyOnWriteArrayList<>();
+    KafkaConnectorRoute route =
+        new KafkaConnectorRoute(
+            (_, ownsLabel) ->
+                _ -> {
+                  ownerships.add(ownsLabel);
+                  boolean isFirst = ownerships.size() == 1;
+                  return HttpReply.ofJson(
+                          isFirst ? 503 : 200, Map.of("Status", isFirst ? firstStatus : "Success"))
+                      .toFuture();
+                },
+            MEMORY);
+
+    assertThat(sendLoad(route, CONNECTOR_LABEL, "1,Cork", /* closesOutput= */ false))
+        .contains("Success");
+    assertThat(ownerships).containsExactly(false, expected);
+  }
+
   private static String sendLoad(
       KafkaConnectorRoute.AttemptFactory attempts, String headers, boolean closesOutput)
       throws IOException {
-    return sendLoad(new KafkaConnectorRoute(attempts), headers, "1,Cork", closesOutput);
+    return sendLoad(
+        new KafkaConnectorRoute(markRepetitions(attempts), MEMORY),
+        headers,
+        "1,Cork",
+        closesOutput);
   }
 
   private static String sendLoad(
@@ -320,5 +365,12 @@ class KafkaConnectorRouteTest {
       int replyLength = body.length() < contentLength ? 1 : Integer.MAX_VALUE;
       return new String(socket.getInputStream().readNBytes(replyLength), UTF_8);
     }
+  }
+
+  /** Passes {@code attempts} whether an attempt is a repetition, as its second argument. */
+  private static KafkaConnectorRoute.AttemptFactory markRepetitions(
+      KafkaConnectorRoute.AttemptFactory attempts) {
+    Set<LoadBody> seenBodies = ConcurrentHashMap.newKeySet();
+    return (body, _) -> attempts.createAttempt(body, !seenBodies.add(body));
   }
 }

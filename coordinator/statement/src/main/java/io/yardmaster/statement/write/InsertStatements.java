@@ -6,6 +6,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 import static io.yardmaster.statement.support.Errors.createError;
 
 import com.google.common.collect.Lists;
+import io.yardmaster.cluster.LateReplicasException;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.expression.Expr;
@@ -21,6 +22,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
+import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -43,6 +45,7 @@ import io.yardmaster.statement.session.SystemVariables;
 import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -53,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 public final class InsertStatements {
   /** Keeps a batch small even if each expression yields a string of 1 MiB. */
   private static final long MAX_VALUES_BATCH_BYTES = 1 << 20;
+
+  private static final Duration LOADER_ABORT_TIMEOUT = Duration.ofHours(1);
 
   private final StatementContext context;
   private final QueryRunner queries;
@@ -171,29 +176,35 @@ public final class InsertStatements {
   private long createLoadedTable(Command.CreateTable command) {
     try {
       return context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
+    } catch (LateReplicasException e) {
+      dropCreatedTable(e.getObjectId(), command.getLoaderTxnId() != 0, e);
+      throw e;
     } catch (YardmasterException e) {
-      context
-          .getCluster()
-          .metadata()
-          .getImage()
-          .catalog()
-          .findTable(command.getDatabase(), command.getName())
-          .filter(
-              table ->
-                  table.awaitsFirstLoad()
-                      && table.events().getLoaderTxnId() == command.getLoaderTxnId())
-          .ifPresent(table -> dropCreatedTable(table.id(), /* hasLoader= */ true, e));
+      if (command.getLoaderTxnId() != 0) {
+        // The master drops the table of an aborted loader, even if it is created only later.
+        var _ =
+            context
+                .getCluster()
+                .master()
+                .abort(
+                    Abort.newBuilder()
+                        .setTxnId(command.getLoaderTxnId())
+                        .setReason("its CREATE TABLE failed")
+                        .build(),
+                    LOADER_ABORT_TIMEOUT);
+      }
       throw e;
     }
   }
 
   private void dropCreatedTable(long tableId, boolean hasLoader, YardmasterException loadFailure) {
-    Command.DropTable.Builder drop = Command.DropTable.newBuilder().setTableId(tableId);
+    Command.DropTable.Builder drop =
+        Command.DropTable.newBuilder().setTableId(tableId).setForceIfUnused(true);
     try {
       // Replay purges the table only before a commit, so that is safe after an unknown outcome.
       if (!(hasLoader && tryDropUnloadedTable(tableId))
           && loadFailure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-        // Into the recycle bin, in case another client has already loaded rows.
+        // Into the recycle bin, if another client has already loaded rows.
         context.executeCommand(Command.newBuilder().setDropTable(drop));
       }
     } catch (YardmasterException e) {

@@ -45,15 +45,28 @@ class SlowUpdateTest {
   @Test
   void conflictsWithLoadsThatChangeItsRows() {
     IssueDatabase database = createScans();
-    AtomicInteger status = new AtomicInteger();
+    database.executeSql(
+        "INSERT INTO scans SELECT 10001 + number, 0, 1 FROM numbers('number' = '5000')");
+    AtomicInteger loadCount = new AtomicInteger();
+    List<String> errors;
 
     try (var _ =
         new RepeatedRequests(
             1,
             Duration.ofMillis(200),
-            () -> database.sendLoad("scans", "10000,%d,1".formatted(status.incrementAndGet())))) {
-      assertThat(database.trySql(SLOW_UPDATE)).singleElement().asString().startsWith("ERROR 1213");
+            () ->
+                database.loadRows(
+                    "scans", "%d,100,1".formatted(10_000 + loadCount.incrementAndGet())))) {
+      errors = database.trySql(SLOW_UPDATE);
     }
+
+    assertThat(database.executeSql("SELECT count(*) FROM scans WHERE status >= 100"))
+        .containsExactly(loadCount.toString());
+    assertThat(errors)
+        .as("loadCount=%s", loadCount)
+        .singleElement()
+        .asString()
+        .startsWith("ERROR 1213");
     assertThat(database.executeSql("SELECT sum(status) FROM scans WHERE k < 10000"))
         .containsExactly("0");
   }
