@@ -5,6 +5,7 @@
 - **Cause.** The planner made every such constant a DOUBLE.
 - **Fix.** It first drops trailing zeros. A longer value that `VALUES` or `SET` assigns directly reaches its column as exact text.
 - **Cost.** A padded literal in a query is now a DECIMAL.
-- **Test.** `JdbcDriverTest.storesDecimalOfMoreThan38DigitsExactly`.
-- **Remains.** More than 38 significant digits inside an expression or a SELECT list, and a literal of over 80 characters outside `VALUES`, are a
-  DOUBLE. So is a literal with an exponent, as in MySQL.
+- **Second fix.** `LongDecimals` rounds such an item of the select list of an INSERT to its DECIMAL column.
+- **Test.** `JdbcDriverTest.storesDecimalOfMoreThan38DigitsExactly`, and `quotients.test`, which replaces a test that was expected to fail.
+- **Remains.** The engine has no exact type for more than 38 significant digits, so inside an expression or an inner query they are a DOUBLE.
+  So is a literal of over 80 characters outside `VALUES`, and one with an exponent, as in MySQL.

@@ -73,14 +73,10 @@ public final class QueryRunner {
     return planQuery(context, new SyntaxTreeBuilder(context.getText()).buildQuery(query));
   }
 
-  /** Plans a query whose result is stored in {@code columns}. */
+  /** Plans a query whose result is stored in columns of {@code storedTypes}. */
   public QueryPlan planStoredQuery(
-      StatementContext context, QueryContext query, List<ColumnDefinition> columns) {
-    return planWithRelation(
-        context,
-        new SyntaxTreeBuilder(context.getText()).buildQuery(query),
-        columns.stream().map(column -> column.getColumn().getType()).toList(),
-        null);
+StatementContext context, Query query, List<DataType> storedTypes) {
+    return planWithRelation(context, query, storedTypes, null);
   }
 
   /**

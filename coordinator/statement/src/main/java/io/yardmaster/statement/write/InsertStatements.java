@@ -1,5 +1,7 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.sql.grammar.SqlParser.QueryContext;
+import io.yardmaster.sql.SyntaxTreeBuilder;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -116,10 +118,16 @@ public final class InsertStatements {
     }
   }
 
+  private QueryPlan planStoredQuery(QueryContext query, List<ColumnDefinition> columns) {
+    List<DataType> types = columns.stream().map(column -> column.getColumn().getType()).toList();
+    LongDecimals decimals = new LongDecimals(types, value -> SqlLoads.findLongDecimal(value, context));
+    return queries.planStoredQuery(context, decimals.rewriteQuery(new SyntaxTreeBuilder(context.getText()).buildQuery(query)), types);
+  }
+
   private StatementResult loadSource(InsertStatementContext statement, LoadRequest request) {
     if (statement.query() != null) {
       return loadQueryResult(
-          request, queries.planStoredQuery(context, statement.query(), request.columns()));
+          request, planStoredQuery(statement.query(), request.columns()));
     }
     Iterator<InsertRowContext> rows = statement.insertRow().iterator();
     return SqlLoads.loadRows(
@@ -165,7 +173,7 @@ public final class InsertStatements {
               .setSourceImage(image)
               .build();
       return loadQueryResult(
-          request, queries.planStoredQuery(context, statement.query(), request.columns()));
+          request, planStoredQuery(statement.query(), request.columns()));
     } catch (RuntimeException e) {
       dropCreatedTable(tableId, loaderTxnId != 0, YardmasterException.from(e));
       throw e;

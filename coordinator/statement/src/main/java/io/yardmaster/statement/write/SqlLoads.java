@@ -39,8 +39,8 @@ final class SqlLoads {
   static SqlExpression adaptToColumn(
       SqlExpression value, ColumnDefinition column, StatementContext context) {
     // As an expression, it would be a DOUBLE.
-    if (findValue(value, context) instanceof BigDecimal number
-        && Math.max(number.precision(), number.scale()) > Types.MAX_DECIMAL_PRECISION) {
+    BigDecimal number = findLongDecimal(value, context);
+    if (number != null) {
       return new SqlExpression.Constant(number.toString());
     }
     boolean isHexNumber =
@@ -48,6 +48,12 @@ final class SqlLoads {
     return isLiteral(value)
         ? new SqlExpression.Cast(value, isHexNumber ? "bigint" : "char", List.of())
         : StoredQuotients.roundForColumn(value, column.getColumn().getType());
+  }
+
+  /** Returns the value of a literal or parameter that no DECIMAL holds, and otherwise null. */
+  static @Nullable BigDecimal findLongDecimal(SqlExpression value, StatementContext context) {
+    return findValue(value, context) instanceof BigDecimal number
+            && Math.max(number.precision(), number.scale()) > Types.MAX_DECIMAL_PRECISION ? number : null;
   }
 
   /** Returns the value of a literal, a parameter or a negated decimal, and otherwise null. */

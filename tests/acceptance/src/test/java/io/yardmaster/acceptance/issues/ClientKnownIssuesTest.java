@@ -17,19 +17,6 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "CLIENTS-6: in a SELECT list, a decimal of over 38 significant digits is a DOUBLE",
-      withExceptions = KnownIssueError.class)
-  void storesSelectedLongDecimalExactly() {
-    String amount = "123456.123456789012345678";
-    database.executeSql(
-        "CREATE TABLE charges (k INT, amount DECIMAL(38, 18))" + ONE_BUCKET,
-        "INSERT INTO charges SELECT 1, " + amount + "1".repeat(18));
-
-    assertOnlyRows("SELECT amount FROM charges", amount);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "RE8: LOCK TABLES ... READ LOCAL, which dumps send, stops no load",
       withExceptions = KnownIssueError.class)
   void keepsRowsOfLockedTable() throws SQLException {
