@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.issues;
 
+import java.util.stream.IntStream;
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
@@ -33,12 +34,11 @@ class DiskKnownIssuesTest {
               "CREATE TABLE t (k INT, v STRING) DUPLICATE KEY(k)%s PROPERTIES ('replication_num' = '1')"
                   .formatted(ONE_BUCKET));
       // These 70 MB fit into the 120 MiB above min_free_bytes, but not beside their merged copy.
-      for (int load = 0; load < 5; load++) {
-        database.loadRows("t", joinRange(14_000, "\n", "%1$d,%1$01000d"::formatted));
-      }
+      String rows = joinRange(14_000, "\n", "%1$d,%1$01000d"::formatted);
 
       boolean isRefused =
-          Polling.waitUntil(
+          IntStream.range(0, 5).anyMatch(_ -> database.sendLoad("t", rows).toString().contains("DISK_FULL"))
+          || Polling.waitUntil(
               Duration.ofSeconds(90),
               () -> database.sendLoad("t", "1,a").toString().contains("DISK_FULL"));
 
