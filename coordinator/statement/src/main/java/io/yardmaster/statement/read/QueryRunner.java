@@ -2,7 +2,6 @@ package io.yardmaster.statement.read;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.vector.Batch;
-import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.planner.QueryPlanner;
 import io.yardmaster.planner.context.CatalogRelation;
 import io.yardmaster.planner.context.CatalogRelation.VirtualTable;
@@ -75,7 +74,7 @@ public final class QueryRunner {
 
   /** Plans a query whose result is stored in columns of {@code storedTypes}. */
   public QueryPlan planStoredQuery(
-StatementContext context, Query query, List<DataType> storedTypes) {
+      StatementContext context, Query query, List<DataType> storedTypes) {
     return planWithRelation(context, query, storedTypes, null);
   }
 

@@ -1,7 +1,5 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.sql.grammar.SqlParser.QueryContext;
-import io.yardmaster.sql.SyntaxTreeBuilder;
 import static io.yardmaster.sql.Syntax.decodeIdentifiers;
 import static io.yardmaster.sql.Syntax.getSourceText;
 import static io.yardmaster.statement.support.Errors.checkValid;
@@ -33,9 +31,11 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.query.QueryResult;
 import io.yardmaster.sql.Syntax;
+import io.yardmaster.sql.SyntaxTreeBuilder;
 import io.yardmaster.sql.grammar.SqlParser.CreateTableStatementContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertRowContext;
 import io.yardmaster.sql.grammar.SqlParser.InsertStatementContext;
+import io.yardmaster.sql.grammar.SqlParser.QueryContext;
 import io.yardmaster.sql.tree.SqlExpression;
 import io.yardmaster.statement.definition.ColumnTypes;
 import io.yardmaster.statement.definition.TableDecoder;
@@ -120,14 +120,17 @@ public final class InsertStatements {
 
   private QueryPlan planStoredQuery(QueryContext query, List<ColumnDefinition> columns) {
     List<DataType> types = columns.stream().map(column -> column.getColumn().getType()).toList();
-    LongDecimals decimals = new LongDecimals(types, value -> SqlLoads.findLongDecimal(value, context));
-    return queries.planStoredQuery(context, decimals.rewriteQuery(new SyntaxTreeBuilder(context.getText()).buildQuery(query)), types);
+    LongDecimals decimals =
+        new LongDecimals(types, value -> SqlLoads.findLongDecimal(value, context));
+    return queries.planStoredQuery(
+        context,
+        decimals.rewriteQuery(new SyntaxTreeBuilder(context.getText()).buildQuery(query)),
+        types);
   }
 
   private StatementResult loadSource(InsertStatementContext statement, LoadRequest request) {
     if (statement.query() != null) {
-      return loadQueryResult(
-          request, planStoredQuery(statement.query(), request.columns()));
+      return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));
     }
     Iterator<InsertRowContext> rows = statement.insertRow().iterator();
     return SqlLoads.loadRows(
@@ -172,8 +175,7 @@ public final class InsertStatements {
           SqlLoads.createRequest(image.catalog().getTable(tableId), context)
               .setSourceImage(image)
               .build();
-      return loadQueryResult(
-          request, planStoredQuery(statement.query(), request.columns()));
+      return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));
     } catch (RuntimeException e) {
       dropCreatedTable(tableId, loaderTxnId != 0, YardmasterException.from(e));
       throw e;

@@ -18,40 +18,68 @@ import org.jspecify.annotations.Nullable;
  *
  * @param valueFinder returns such a number, or null for any other expression
  */
-record LongDecimals(List<DataType> columnTypes, Function<SqlExpression, @Nullable BigDecimal> valueFinder) {
+record LongDecimals(
+    List<DataType> columnTypes, Function<SqlExpression, @Nullable BigDecimal> valueFinder) {
   Query rewriteQuery(Query query) {
-    return new Query(query.namedQueries(), rewriteBody(query.body()), query.orderBy(), query.offset(), query.limit());
+    return new Query(
+        query.namedQueries(),
+        rewriteBody(query.body()),
+        query.orderBy(),
+        query.offset(),
+        query.limit());
   }
 
   private QueryBody rewriteBody(QueryBody body) {
     return switch (body) {
       case Query nested -> rewriteQuery(nested);
       case QueryBody.SetOperation operation ->
-          new QueryBody.SetOperation(operation.operator(), operation.all(), operation.operands().stream().map(this::rewriteBody).toList());
+          new QueryBody.SetOperation(
+              operation.operator(),
+              operation.all(),
+              operation.operands().stream().map(this::rewriteBody).toList());
       case QueryBody.Select select -> {
         List<SelectItem> items = new ArrayList<>(select.items());
         rewriteItemsBeforeStar(items, columnTypes);
         rewriteItemsBeforeStar(items.reversed(), columnTypes.reversed());
-        yield new QueryBody.Select(select.distinct(), items, select.from(), select.where(), select.groupingSets(), select.having(), select.qualify());
+        yield new QueryBody.Select(
+            select.distinct(),
+            items,
+            select.from(),
+            select.where(),
+            select.groupingSets(),
+            select.having(),
+            select.qualify());
       }
     };
   }
 
   private void rewriteItemsBeforeStar(List<SelectItem> items, List<DataType> types) {
-    for (int index = 0; index < Math.min(items.size(), types.size()) && items.get(index) instanceof SelectItem.SingleColumn item; index++) {
+    for (int index = 0;
+        index < Math.min(items.size(), types.size())
+            && items.get(index) instanceof SelectItem.SingleColumn item;
+        index++) {
       DataType type = types.get(index);
       BigDecimal number = valueFinder.apply(item.expression());
       // A number that the cast could turn into NULL is left for the load to reject.
-      if (number != null && Types.isDecimal(type)
-          && (long) number.precision() - number.scale() + type.getScale() < Types.MAX_DECIMAL_PRECISION + (mayCarry(number) ? 0 : 1)) {
+      if (number != null
+          && Types.isDecimal(type)
+          && (long) number.precision() - number.scale() + type.getScale()
+              < Types.MAX_DECIMAL_PRECISION + (mayCarry(number) ? 0 : 1)) {
         SqlExpression rounded =
-            new SqlExpression.Cast(new SqlExpression.Constant(number.toString()), "decimal", List.of(Types.MAX_DECIMAL_PRECISION, type.getScale()));
+            new SqlExpression.Cast(
+                new SqlExpression.Constant(number.toString()),
+                "decimal",
+                List.of(Types.MAX_DECIMAL_PRECISION, type.getScale()));
         items.set(index, new SelectItem.SingleColumn(rounded, item.alias(), item.sourceText()));
       }
     }
   }
 
   private static boolean mayCarry(BigDecimal number) {
-    return number.unscaledValue().abs().toString().startsWith("9".repeat(Types.MAX_DECIMAL_PRECISION));
+    return number
+        .unscaledValue()
+        .abs()
+        .toString()
+        .startsWith("9".repeat(Types.MAX_DECIMAL_PRECISION));
   }
 }

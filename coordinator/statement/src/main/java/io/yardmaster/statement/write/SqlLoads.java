@@ -53,7 +53,9 @@ final class SqlLoads {
   /** Returns the value of a literal or parameter that no DECIMAL holds, and otherwise null. */
   static @Nullable BigDecimal findLongDecimal(SqlExpression value, StatementContext context) {
     return findValue(value, context) instanceof BigDecimal number
-            && Math.max(number.precision(), number.scale()) > Types.MAX_DECIMAL_PRECISION ? number : null;
+            && Math.max(number.precision(), number.scale()) > Types.MAX_DECIMAL_PRECISION
+        ? number
+        : null;
   }
 
   /** Returns the value of a literal, a parameter or a negated decimal, and otherwise null. */

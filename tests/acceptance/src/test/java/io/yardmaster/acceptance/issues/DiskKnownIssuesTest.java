@@ -1,6 +1,5 @@
 package io.yardmaster.acceptance.issues;
 
-import java.util.stream.IntStream;
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
 import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,10 +37,11 @@ class DiskKnownIssuesTest {
       String rows = joinRange(14_000, "\n", "%1$d,%1$01000d"::formatted);
 
       boolean isRefused =
-          IntStream.range(0, 5).anyMatch(_ -> database.sendLoad("t", rows).toString().contains("DISK_FULL"))
-          || Polling.waitUntil(
-              Duration.ofSeconds(90),
-              () -> database.sendLoad("t", "1,a").toString().contains("DISK_FULL"));
+          IntStream.range(0, 5)
+                  .anyMatch(_ -> database.sendLoad("t", rows).toString().contains("DISK_FULL"))
+              || Polling.waitUntil(
+                  Duration.ofSeconds(90),
+                  () -> database.sendLoad("t", "1,a").toString().contains("DISK_FULL"));
 
       assertCorrectBehavior(() -> assertThat(isRefused).as("a load got DISK_FULL").isFalse());
     }
