@@ -148,6 +148,26 @@ class VoterStateLossTest extends JournalFixture {
   }
 
   @Test
+  void divergedLeaderWaitsForAllVotersAndIsRefilled() {
+    startCluster(3);
+    appendLines(10);
+    assertNothingLost();
+    TestMember leader = waitForLeader();
+    TestMember absentVoter = listOthers(leader).getFirst();
+    absentVoter.kill();
+
+    leader.getJournal().stopDivergedMember("The digest differs");
+
+    assertThat(leader.takeFatalError()).hasMessageContaining("The digest differs");
+    leader.kill();
+    leader.start();
+    waitForDetail(leader, "waits for the voters [" + absentVoter.address + "]");
+    absentVoter.start();
+    assertNothingLost();
+    assertThat(listFiles(leader.journalDirectory.root(), "damaged-*")).hasSize(1);
+  }
+
+  @Test
   void voterWithCurrentWatermarkRestartsWhileAnotherIsDown() {
     startCluster(3);
     appendLines(10);

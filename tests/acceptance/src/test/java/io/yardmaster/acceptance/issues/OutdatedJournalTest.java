@@ -8,7 +8,10 @@ import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.consensus.raft.JournalAdministration;
 import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -87,6 +90,41 @@ class OutdatedJournalTest {
 
     var _ = waitForDecision();
     assertCorrectBehavior(() -> assertThat(database.trySql(COUNT_QUERY)).doesNotContain("1"));
+  }
+
+  @Test
+  void waitsForOperatorIfZeroedEndOfLogHeldLoad() throws IOException {
+    rebootWithZeroedEntries(() -> database.loadRows("t", "2"));
+
+    assertThat(waitForDecision()).contains("has version=3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RA7: zeroed entries that reached no node look like a torn write",
+      withExceptions = KnownIssueError.class)
+  void waitsForOperatorIfZeroedEndOfLogHeldDefinition() throws IOException {
+    rebootWithZeroedEntries(() -> database.executeSql("CREATE DATABASE lost"));
+
+    String health = waitForDecision();
+    assertCorrectBehavior(() -> assertThat(health).contains("force-recovery"));
+  }
+
+  /** Zeroes what {@code change} appends to the journal's write-ahead log. */
+  private void rebootWithZeroedEntries(Runnable change) throws IOException {
+    Path file =
+        Directories.listTree(voter.dataDirectory().resolve("journal/log")).stream()
+            .filter(path -> path.toString().endsWith(".log"))
+            .toList()
+            .getLast();
+    int intactBytes = Math.toIntExact(Files.size(file));
+    change.run();
+    cluster.getCluster().getProcess(voter).kill();
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, intactBytes, bytes.length, (byte) 0);
+    Files.write(file, bytes);
+    Directories.deleteTree(directory.resolve("watermark"));
+    cluster.getCluster().startMember(voter);
   }
 
   private void restoreOldDisk() {
