@@ -13,6 +13,10 @@ import java.util.function.ObjIntConsumer;
 /** Blocking packet input and output for one connection's thread. */
 final class PacketChannel implements AutoCloseable {
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+
+  /** A longer write ends with a wide row, which is reserved only until its query continues. */
+  private static final int MAX_UNAWAITED_WRITE_BYTES = 2 * FLUSH_THRESHOLD_BYTES;
+
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final Duration PAYLOAD_TIMEOUT = Duration.ofSeconds(30);
 
@@ -123,10 +127,8 @@ final class PacketChannel implements AutoCloseable {
     if (!output.isReadable()) {
       return;
     }
-    if (!lastWrite.awaitUninterruptibly(writeTimeout.toMillis()) || !lastWrite.isSuccess()) {
-      channel.close();
-      throw new ConnectionClosedException("the client does not read");
-    }
+    awaitLastWrite();
+    boolean isLong = output.readableBytes() > MAX_UNAWAITED_WRITE_BYTES;
     // A full buffer is followed by another, which should not have to grow by copying.
     int capacity =
         output.writerIndex() < FLUSH_THRESHOLD_BYTES
@@ -135,6 +137,16 @@ final class PacketChannel implements AutoCloseable {
     lastWrite = channel.writeAndFlush(output);
     output = Unpooled.buffer(capacity);
     packetStart = 0;
+    if (isLong) {
+      awaitLastWrite();
+    }
+  }
+
+  private void awaitLastWrite() {
+    if (!lastWrite.awaitUninterruptibly(writeTimeout.toMillis()) || !lastWrite.isSuccess()) {
+      channel.close();
+      throw new ConnectionClosedException("the client does not read");
+    }
   }
 
   @Override
