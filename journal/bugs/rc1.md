@@ -18,3 +18,4 @@ sets the heap with a node option of the cluster, not through the environment, wh
 **Remaining.** The frozen protocol does not report a node's heap, so other deployments with small nodes, and local clusters that were
 created earlier, need the three settings. By arithmetic, several fragments that fill a node's pool and copy their buffers at the same moment
 can still exhaust it; no run has shown that.
+`NodeLimitKnownIssuesTest.protectsSmallNodesWithTheDefaultLimit` is expected to fail.

@@ -19,6 +19,8 @@ search. There, `RegexpDryRun` first runs such a regular expression interruptibly
 have refused ordinary patterns over long texts. The rows of these queries pass through one coordinator, and a long text is searched twice.
 `InterruptibleFunctionsTest` shows it.
 
-**Remaining.** A search can still outlive its query for a bounded time: by seconds for each MiB of a node's current batch, and on a
-coordinator by the length of its dry run. Plans below 8 MiB and the expressions of loads take no share of `expression_memory`, and each
+**Remaining.** The frozen node finishes its current batch after a timeout. A worst-case search just below the limits takes seconds for each
+MiB, and a query can have many: `NodeLimitKnownIssuesTest.endsSearchesBelowTheLimitWithTheirQuery` is expected to fail. On a coordinator, a
+regular expression can outlive its query by the length of its dry run.
+Plans below 8 MiB and the expressions of loads take no share of `expression_memory`, and each
 coordinator has its own; no run has shown an exit from that.
