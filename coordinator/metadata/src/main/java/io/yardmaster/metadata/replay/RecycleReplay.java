@@ -196,7 +196,7 @@ record RecycleReplay(MetadataDelta delta) {
               .anyMatch(isRemoved)) {
         throw new YardmasterException(
             ErrorCode.INVALID_TRANSACTION_STATE,
-            "Cannot %s table '%s': txnId=%d with label=%s is pre-committed. Retry after its commit or abort. TRUNCATE and DROP with FORCE abort it"
+            "Cannot %s table '%s': txnId=%d with label=%s is pre-committed. Retry after its commit or abort. TRUNCATE and DROP with FORCE discard its rows too"
                 .formatted(
                     operation,
                     getTable(status.getTableId()).name(),
