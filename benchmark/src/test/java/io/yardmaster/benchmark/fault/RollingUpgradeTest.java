@@ -51,6 +51,8 @@ class RollingUpgradeTest {
     TestCluster testCluster =
         TestCluster.builder()
             .setNodeCount(3)
+            // A smaller heap would add settings that release 0.1.0 does not know.
+            .addNodeJvmOption("-Xmx1g")
             .putCoordinatorSetting("snapshot_entry_count", String.valueOf(SNAPSHOT_ENTRY_COUNT))
             .putNodeSetting("report_interval", "2s")
             .enableNetworkFaults()
