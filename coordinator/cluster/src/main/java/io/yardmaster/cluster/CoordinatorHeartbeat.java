@@ -12,8 +12,6 @@ import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.protocol.GetReplicasRequest;
-import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
@@ -44,13 +42,13 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
   private final MasterChannel channel;
   private final MetadataJournal<?> journal;
   private final MetadataView metadata;
-  private final StorageClient storageClient;
   private final BooleanSupplier isServing;
   private final MetadataDigester digester;
   private final EventLoop loop;
   private final NodeReachability reachability;
+  private final LongSet reachedDeadNodeIds = new LongOpenHashSet();
   private volatile View view;
-  private volatile boolean reachesDeadNodes;
+
   private volatile String alert = "";
   private volatile String replicaAlert = "";
   private int probeCount;
@@ -66,7 +64,6 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     this.channel = channel;
     this.digester = digester;
     this.metadata = metadata;
-    this.storageClient = storageClient;
     journal = metadata.journal();
     loop = metadata.loop();
     ownStatus =
@@ -143,7 +140,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     CoordinatorStatus.Builder request =
         ownStatus.toBuilder()
             .setJournalIndex(metadata.getImage().journalIndex())
-            .setReachesDeadNodes(reachesDeadNodes)
+            .setTimeMillis(loop.currentTimeMillis())
+            .setReachesDeadNodes(!reachedDeadNodeIds.isEmpty())
+            .setMissesLiveNodes(!getUnreachableNodes().isEmpty())
             .setServing(isServing.getAsBoolean() && !isIsolatedFromNodes());
     if (metadata.getImage().supports(Feature.COORDINATOR_ALERTS)) {
       request.setAlert(describeAlerts());
@@ -189,25 +188,33 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             new LongOpenHashSet(deadNodeIds),
             List.copyOf(liveCoordinators.values()),
             loop.nanoTime() + MAX_STATUS_AGE.toNanos());
-    if (deadNodeIds.length * 2 > status.getNodesCount()) {
+    reachedDeadNodeIds.retainAll(view.deadNodeIds());
+    if (deadNodeIds.length > 0) {
       probeNode(deadNodeIds[Math.floorMod(probeCount++, deadNodeIds.length)]);
-    } else {
-      reachesDeadNodes = false;
     }
   }
 
   /** Finds out whether the nodes are down, or only cut off from the master. */
   private void probeNode(long nodeId) {
     MetadataImage image = metadata.getImage();
-    Request request =
-        image.newRequest(nodeId).setGetReplicas(GetReplicasRequest.getDefaultInstance()).build();
-    storageClient
-        .call(image.getNode(nodeId).getAddress(), TrafficClass.HEARTBEAT, request, TIMEOUT)
-        .whenComplete(
-            (reply, failure) ->
-                reachesDeadNodes =
-                    failure == null
-                        && reply.getStatus() == Status.OK
-                        && reply.getEpoch() <= image.epoch());
+    if (!image.nodes().containsKey(nodeId)) {
+      return;
+    }
+    // On the master, heartbeats that the node cannot finish would delay a probe on their
+    // connection.
+    var _ =
+        reachability
+            .sendProbe(image, nodeId, TrafficClass.QUERY)
+            .whenCompleteAsync(
+                (reply, failure) -> {
+                  if (failure == null
+                      && reply.getStatus() == Status.OK
+                      && reply.getEpoch() <= image.epoch()) {
+                    reachedDeadNodeIds.add(nodeId);
+                  } else {
+                    reachedDeadNodeIds.remove(nodeId);
+                  }
+                },
+                loop);
   }
 }

@@ -6,10 +6,12 @@ import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.Reply;
 import io.yardmaster.rpc.StorageClient;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,12 @@ final class NodeReachability {
 
   /** Each round probes this many nodes in turn, and all whose last probe failed. */
   private static final int NODES_PER_ROUND = 32;
+
+  /** Its 2 KB of unused tablet ids do not pass a link that loses only large packets. */
+  private static final GetReplicasRequest PROBE =
+      GetReplicasRequest.newBuilder()
+          .addAllTabletIds(Collections.nCopies(230, Long.MAX_VALUE))
+          .build();
 
   private final MetadataView metadata;
   private final StorageClient storageClient;
@@ -65,6 +73,14 @@ final class NodeReachability {
     return isolated;
   }
 
+  CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId, TrafficClass trafficClass) {
+    return storageClient.call(
+        image.getNode(nodeId).getAddress(),
+        trafficClass,
+        image.newRequest(nodeId).setGetReplicas(PROBE).build(),
+        TIMEOUT);
+  }
+
   private void probeNodes() {
     MetadataImage image = metadata.getImage();
     List<Long> liveNodeIds =
@@ -82,15 +98,7 @@ final class NodeReachability {
         Maps.toMap(
             nodeIds,
             nodeId ->
-                storageClient
-                    .call(
-                        image.getNode(nodeId).getAddress(),
-                        TrafficClass.HEARTBEAT,
-                        image
-                            .newRequest(nodeId)
-                            .setGetReplicas(GetReplicasRequest.getDefaultInstance())
-                            .build(),
-                        TIMEOUT)
+                sendProbe(image, nodeId, TrafficClass.HEARTBEAT)
                     .handle((_, failure) -> failure == null));
     var _ =
         CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))

@@ -42,7 +42,8 @@ public final class PeerHealth {
   /** Like {@link PeerClient#call}, but times out early if the peer fails a probe. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callPeer(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return getWatchdog(address).watchCall(client.call(address, method, request, timeout));
+    return getWatchdog(address)
+        .watchCall(client.call(address, method, request, timeout), method.trafficClass());
   }
 
   private PeerWatchdog getWatchdog(String address) {

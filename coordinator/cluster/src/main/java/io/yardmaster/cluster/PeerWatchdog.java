@@ -1,8 +1,11 @@
 package io.yardmaster.cluster;
 
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.proto.Probe;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.rpc.PeerClient;
+import io.yardmaster.rpc.PeerTrafficClass;
 import io.yardmaster.rpc.RpcException;
 import io.yardmaster.rpc.RpcMethod;
 import java.time.Duration;
@@ -12,7 +15,9 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +37,10 @@ final class PeerWatchdog {
   /** Above the pauses of a busy coordinator, since a false alarm commits loads on two. */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
 
+  /** Exceeds a jumbo frame. */
+  private static final Probe PADDED_PROBE =
+      Probe.newBuilder().setPadding(ByteString.copyFrom(new byte[10_000])).build();
+
   private final PeerClient client;
   private final EventLoop loop;
   private final String address;
@@ -43,6 +52,10 @@ final class PeerWatchdog {
   private final AtomicLong nextCallNumber = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
   private volatile boolean healthy = true;
+
+  /** The connection that broke under a call, until it has carried {@link #PADDED_PROBE}. */
+  private final AtomicReference<@Nullable PeerTrafficClass> brokenConnection =
+      new AtomicReference<>();
 
   PeerWatchdog(PeerClient client, EventLoop loop, String address) {
     this.client = client;
@@ -59,12 +72,21 @@ final class PeerWatchdog {
   }
 
   /** Returns a copy of {@code reply} that times out early if a probe fails. */
-  <T> CompletableFuture<T> watchCall(CompletableFuture<T> reply) {
+  <T> CompletableFuture<T> watchCall(CompletableFuture<T> reply, PeerTrafficClass trafficClass) {
     CompletableFuture<T> watched = reply.copy();
     long callNumber = nextCallNumber.getAndIncrement();
     pendingCalls.put(callNumber, watched::completeExceptionally);
     scheduleCheck();
-    return watched.whenComplete((_, _) -> pendingCalls.remove(callNumber));
+    return watched.whenComplete(
+        (_, failure) -> {
+          pendingCalls.remove(callNumber);
+          if (failure != null
+              && Throwables.getRootCause(failure) instanceof RpcException cause
+              && cause.getReason() == RpcException.Reason.CONNECTION_LOST) {
+            brokenConnection.set(trafficClass);
+            scheduleCheck();
+          }
+        });
   }
 
   private void scheduleCheck() {
@@ -75,7 +97,20 @@ final class PeerWatchdog {
   }
 
   private void checkPeer(long firstLaterNumber) {
-    if (!healthy || pendingCalls.lowerKey(firstLaterNumber) != null) {
+    PeerTrafficClass trafficClass = brokenConnection.get();
+    if (trafficClass != null) {
+      RpcMethod<Probe, Probe> method =
+          new RpcMethod<>(PROBE.name(), Probe.parser(), Probe.parser(), trafficClass);
+      client
+          .call(address, method, PADDED_PROBE, PROBE_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  brokenConnection.compareAndSet(trafficClass, null);
+                }
+                finishCheck(failure == null);
+              });
+    } else if (!healthy || pendingCalls.lowerKey(firstLaterNumber) != null) {
       client
           .call(address, PROBE, Probe.getDefaultInstance(), PROBE_TIMEOUT)
           .whenComplete((_, failure) -> finishCheck(failure == null));

@@ -77,7 +77,7 @@ final class ActiveMaster {
     coordinators.start();
     compaction.start();
     new PlacementScanner(term, nodes, placer, repairs, compaction).start();
-    new CatalogMaintenance(term, commands).start();
+    new CatalogMaintenance(term, commands, coordinators).start();
     new RetiredReplicaScanner(term, nodes, placer, nodeCommands).start();
   }
 

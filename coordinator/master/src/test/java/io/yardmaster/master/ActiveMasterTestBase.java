@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.cluster.proto.AdminReply;
 import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
 import io.yardmaster.cluster.proto.OutcomeReply;
+import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
@@ -37,7 +39,7 @@ abstract class ActiveMasterTestBase {
   static final String DATABASE = "freight";
 
   final ManualEventLoop loop = new ManualEventLoop();
-  final Term term = new Term(StubEnvironment.create(loop), 1, () -> {});
+  final Term term = new Term(createEnvironment(), 1, () -> {});
   long liveId;
   long stagingId;
   private ActiveMaster master;
@@ -60,6 +62,14 @@ abstract class ActiveMasterTestBase {
                 Command.newBuilder()
                     .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")))
             .getObjectId();
+  }
+
+  MasterEnvironment createEnvironment() {
+    return StubEnvironment.create(loop);
+  }
+
+  void sendHeartbeat(CoordinatorStatus.Builder status) {
+    master.recordHeartbeat(status.build(), new CompletableFuture<>());
   }
 
   /** Discards the master's soft state, as a failover does. */

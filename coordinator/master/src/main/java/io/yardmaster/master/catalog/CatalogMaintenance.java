@@ -2,6 +2,7 @@ package io.yardmaster.master.catalog;
 
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Catalog;
@@ -40,6 +41,7 @@ public final class CatalogMaintenance {
 
   private final Term term;
   private final CommandExecutor commands;
+  private final CoordinatorMonitor coordinators;
   private final Duration retention;
   private final ZoneId zone;
 
@@ -49,9 +51,10 @@ public final class CatalogMaintenance {
   /** Likewise for temporary partitions. Only the background thread uses it. */
   private final Map<Long, Long> firstSeenNanosByPartitionId = new ConcurrentHashMap<>();
 
-  public CatalogMaintenance(Term term, CommandExecutor commands) {
+  public CatalogMaintenance(Term term, CommandExecutor commands, CoordinatorMonitor coordinators) {
     this.term = term;
     this.commands = commands;
+    this.coordinators = coordinators;
     zone = term.getSetting(CoordinatorSettings.TIME_ZONE);
     retention = term.getSetting(MasterSettings.RECYCLE_BIN_RETENTION);
   }
@@ -88,9 +91,14 @@ public final class CatalogMaintenance {
   /** One table at a time, so that the heap never holds the missing partitions of all tables. */
   private void updateTablesFrom(long firstTableId) {
     MetadataImage image = term.getImage();
-    Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
+    // The master's clock alone could expire partitions early.
+    Optional<Instant> now = coordinators.findMajorityTime();
+    if (now.isEmpty()) {
+      schedulePartitionUpdate();
+      return;
+    }
     term.computeInBackground(
-        () -> findNextPlan(image, firstTableId, now),
+        () -> findNextPlan(image, firstTableId, now.get()),
         plan -> plan.ifPresentOrElse(this::executePlan, this::schedulePartitionUpdate));
   }
 

@@ -15,6 +15,8 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.proto.IdBlock;
 import io.yardmaster.metadata.proto.JournalRecord;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,9 @@ public final class CoordinatorMonitor {
 
   /** Outlasts the moment at which another coordinator is first to see restarted nodes. */
   private static final int CHECKS_UNTIL_HANDOVER = 3;
+
+  /** While most nodes answer, a short network fault is not worth an election. */
+  private static final int CHECKS_UNTIL_MINORITY_HANDOVER = 20;
 
   private record Heartbeat(CoordinatorStatus status, long receivedNanos) {}
 
@@ -100,6 +105,31 @@ public final class CoordinatorMonitor {
     return Stream.concat(membership.voters().stream(), membership.observers().stream())
         .map(this::getStatus)
         .toList();
+  }
+
+  /** Returns the latest time that the clocks of a majority of the voters have reached. */
+  public Optional<Instant> findMajorityTime() {
+    var voters = journal.getMembership().voters();
+    return Stream.concat(Stream.of(ownAddress), voters.stream())
+        .distinct()
+        .flatMap(address -> estimateClock(address).stream())
+        .sorted(Comparator.reverseOrder())
+        .skip(voters.size() / 2)
+        .findFirst();
+  }
+
+  private Optional<Instant> estimateClock(String address) {
+    Instant ownTime = Instant.ofEpochMilli(term.currentTimeMillis());
+    if (address.equals(ownAddress)) {
+      return Optional.of(ownTime);
+    }
+    return Optional.ofNullable(heartbeats.get(address))
+        .map(
+            heartbeat ->
+                heartbeat.status().getTimeMillis() == 0
+                    ? ownTime
+                    : Instant.ofEpochMilli(heartbeat.status().getTimeMillis())
+                        .plusNanos(term.nanoTime() - heartbeat.receivedNanos()));
   }
 
   public CompletableFuture<?> changeMembership(AdminRequest request) {
@@ -194,15 +224,21 @@ public final class CoordinatorMonitor {
                 address ->
                     !address.equals(ownAddress)
                         && getStatus(address).getAlive()
-                        && getStatus(address).getReachesDeadNodes())
+                        && getStatus(address).getReachesDeadNodes()
+                        && (areMostNodesDead || reachesMoreNodes(address)))
             .findFirst();
-    isolatedCheckCount = areMostNodesDead && successor.isPresent() ? isolatedCheckCount + 1 : 0;
-    if (isolatedCheckCount == CHECKS_UNTIL_HANDOVER) {
+    isolatedCheckCount = successor.isPresent() ? isolatedCheckCount + 1 : 0;
+    if (isolatedCheckCount
+        >= (areMostNodesDead ? CHECKS_UNTIL_HANDOVER : CHECKS_UNTIL_MINORITY_HANDOVER)) {
       isolatedCheckCount = 0;
       logger.warn(
-          "Most nodes are unreachable from this master; handing over to {}",
-          successor.orElseThrow());
+          "Nodes are unreachable from this master; handing over to {}", successor.orElseThrow());
       journal.transferLeadership(successor);
     }
+  }
+
+  /** A dead node that answers the master's own probe would be dead for a successor too. */
+  private boolean reachesMoreNodes(String address) {
+    return !getStatus(address).getMissesLiveNodes() && !getStatus(ownAddress).getReachesDeadNodes();
   }
 }

@@ -44,6 +44,25 @@ class PersistentFaultTest extends ScriptedFixture {
   }
 
   @Test
+  void masterWithoutRouteToMinorityOfNodesHandsOverOnce() {
+    createLoadedTable(3);
+    addNode();
+    addNode();
+    CoordinatorHost master = cluster.getMaster();
+    var _ = blockLinks(master, voters.subList(0, 2));
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    CoordinatorHost successor = cluster.getMaster();
+    assertThat(successor).isNotSameAs(master);
+    assertThat(getResult(startLoad(successor.getServices(), /* twoPhase= */ false)).state())
+        .isEqualTo(TransactionState.VISIBLE);
+    for (int second = 0; second < 60; second++) {
+      scheduler.runFor(Duration.ofSeconds(1));
+      assertThat(cluster.getMaster()).isSameAs(successor);
+    }
+  }
+
+  @Test
   void loadsBesideCoordinatorWithoutRouteToNodes() {
     createLoadedTable(3);
     for (CoordinatorHost isolated : cluster.getCoordinators()) {

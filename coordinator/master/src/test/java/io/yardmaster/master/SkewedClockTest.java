@@ -1,0 +1,87 @@
+package io.yardmaster.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.yardmaster.cluster.proto.CoordinatorStatus;
+import io.yardmaster.common.CoordinatorSettings;
+import io.yardmaster.consensus.Membership;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Partitioning;
+import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.protocol.TypeKind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Dynamic partitions under a master whose clock differs from those of the two other voters. */
+class SkewedClockTest extends ActiveMasterTestBase {
+  @Override
+  @SuppressWarnings("unchecked") // The proxy delegates to a journal of this type.
+  MasterEnvironment createEnvironment() {
+    MasterEnvironment stub = super.createEnvironment();
+    var membership =
+        new Membership(
+            List.of(stub.settings().get(CoordinatorSettings.RPC_ADDRESS), "b:1", "c:1"), List.of());
+    MetadataJournal<AppliedEntry> journal =
+        Reflection.newProxy(
+            MetadataJournal.class,
+            (_, method, arguments) ->
+                method.getName().equals("getMembership")
+                    ? membership
+                    : method.invoke(stub.journal(), arguments));
+    return new MasterEnvironment(
+        stub.settings(),
+        stub.loop(),
+        stub.backgroundExecutor(),
+        stub.random(),
+        stub.stateMachine(),
+        journal,
+        stub.storageClient(),
+        stub.peerClient(),
+        stub.peerServer(),
+        stub.meterRegistry());
+  }
+
+  @Test
+  void followsClocksOfMajority() {
+    Command.Builder command = defineTable("daily");
+    TableDefinition.Builder table =
+        command
+            .getCreateTableBuilder()
+            .clearPartitions()
+            .getDefinitionBuilder()
+            .putProperties("dynamic_partition.time_unit", "HOUR")
+            .putProperties("dynamic_partition.time_zone", "UTC")
+            .putProperties("dynamic_partition.start", "-1")
+            .putProperties("dynamic_partition.end", "0")
+            .putProperties("dynamic_partition.prefix", "p");
+    table.addColumnsBuilder().getColumnBuilder().getTypeBuilder().setKind(TypeKind.DATETIME);
+    table.getPartitioningBuilder().setKind(Partitioning.Kind.RANGE).addColumnIds(0);
+    executeCommand(command);
+
+    reportClock("b:1", Duration.ofHours(-2));
+    reportClock("c:1", Duration.ofHours(-2));
+    loop.runFor(Duration.ofMinutes(121));
+    assertThat(listPartitionNames()).containsExactly("p1969123123", "p1970010100");
+
+    reportClock("b:1", Duration.ofHours(5));
+    reportClock("c:1", Duration.ofDays(30));
+    loop.runFor(Duration.ofSeconds(6));
+    assertThat(listPartitionNames()).containsExactly("p1970010105");
+  }
+
+  private void reportClock(String address, Duration sinceEpoch) {
+    sendHeartbeat(
+        CoordinatorStatus.newBuilder().setRpcAddress(address).setTimeMillis(sinceEpoch.toMillis()));
+  }
+
+  private List<String> listPartitionNames() {
+    return term.getImage().catalog().getTable(DATABASE, "daily").partitions().getEntries().stream()
+        .map(entry -> entry.name())
+        .toList();
+  }
+}

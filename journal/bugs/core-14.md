@@ -1,0 +1,9 @@
+# CORE-14: a master whose clock was ahead dropped dynamic partitions early
+
+- **Found by** an independent tester (a model) of the core.
+- **Symptom.** With a clock 30 days ahead, 12 s as the master moved all of a table's rows to the recycle bin.
+- **Cause.** `CatalogMaintenance` used the master's own wall clock.
+- **Fix.** Heartbeats carry each coordinator's time. Partitions are created and dropped by the latest time that a majority of the voters has reached.
+- **Cost.** None measured.
+- **Test.** `SkewedClockTest`.
+- **Remains.** A single voter has no second clock, and a voter of an earlier release counts as agreeing with the master.
