@@ -43,7 +43,7 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs)
 - [Placement: fewer nodes per partition](placement.md)
 - [Limits on replicas, the recycle bin and the catalog](catalog-limits.md)
 - [Repair as one loop per tablet](repair-loop.md)
-- [A pre-committed load cannot be repaired](precommit-durability.md)
+- [Repairing a pre-committed load](precommit-durability.md)
 - [Do the tests of the reported faults fail without their fixes?](reported-faults.md)
 - [Two-phase loads that share versions](shared-two-phase-loads.md)
 - [Remembering a diverged replica](diverged-replicas.md)

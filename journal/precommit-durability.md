@@ -1,4 +1,4 @@
-# A pre-committed load cannot be repaired
+# Repairing a pre-committed load
 
 ## Problem
 
@@ -10,18 +10,45 @@ A clone copies published rowsets only (C3). So a pre-commit loses a copy with ea
 
 ## Options for restoring the copies
 
-None was built. They were rejected from the protocol's text.
+The protocol's text rules out the first three. Release 0.2.0 rejected the last for its cost; feature level 3 has it.
 
 | Option | Why not |
 |---|---|
 | Fetch the staged rowset and write it again | No call reads a staged rowset. `FetchRowsets` returns published ones, in an opaque format. |
 | Retire one holder, publish there, and scan the difference | A publish applies to every replica of the partition on that node (P1). A scan returns merged rows, which do not determine a partial update or a row that lost to a higher sequence value. |
 | Publish at the pre-commit, and hide the version | Versions become visible in order, so every later load would wait for the second phase. An abort cannot remove a published rowset. |
-| Write the rows to a hidden table too, and stage them again from there | It works, but doubles the writes of every two-phase load. It is worth that only for small loads, which could then share versions. |
+| Write the rows to a hidden table too, and stage them again from there | It works, but doubles the writes of every staged two-phase load. |
 
-So a pre-commit survives one failure, as before, and everything else is made to wait, refuse or report.
+## Backups
 
-## What was built
+A staged two-phase load also loads its own write requests, as opaque rows, into a new hidden partition of one tablet. It is
+pre-committed once that load is visible. Ordinary repair keeps the backup replicated. A new repair step scans it, and repeats
+the requests to a replica that lacks the rowset.
+
+**The backup has the requests, not the rows.** Each item keeps its `txn_id`, columns and sequence, including the empty ones that
+keep a rowset open. To a node, restaging is a delayed duplicate, which the protocol already allows (O3, W1, W6). So it may race with
+a slow original write, the commit, an abort or a deposed master, and needs no record. Row order, partial updates and later column
+changes need no handling. The simulator's rule that an item has one content checks every restaged item.
+
+**One partition for each load.** A shared hidden table would need a version for each load, and so the rate limiter, and delete
+predicates to free its space. A partition of its own has one version, and replay purges it in the record that makes the load
+visible, aborts it, or closes the id block of a load that is still open. No failover can leak one.
+
+**Its table is not in the catalog.** No statement, grant or plan can name it, and creating a backup invalidates no plan.
+
+**It starts on the nodes of the load's first tablet,** with that tablet's replication factor. So it has a live majority whenever
+the load has, also with one or two nodes, or with one of three dead.
+
+**It outlives the commit.** If the last staged copy is lost before the version is visible, repair restages one, and
+`ADMIN DISCARD LOST ROWS` is refused.
+
+**A manifest has only its partition id.** An adoption takes the replicas that the nodes report, and the master drops every other backup.
+
+[bugs/ra2.md](bugs/ra2.md) has the cost.
+
+## Without a backup
+
+These rules are older. They still protect a load that began below level 3 or before a final cut-over, or whose backup is lost too.
 
 **The second phase checks first.** Each tablet needs one reachable copy; repair clones the rest once it is published. Asking
 the nodes every time would add a round trip to each commit. The master skips it if the journaled acknowledgments still show

@@ -4,12 +4,18 @@ import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.adoption.legacy.LegacyRow;
+import io.yardmaster.cli.cluster.Member;
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No node has the rows of a journaled pre-commit, so the manifest must. */
@@ -54,6 +60,31 @@ class JournaledPrecommitExportTest {
     assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
     assertThat(fixture.queryRows("events"))
         .containsExactly(new LegacyRow(0, 1, 10), new LegacyRow(1, 2, 20));
+  }
+
+  @Test
+  @Tag("long")
+  void recoveryKeepsBackupOfStagedPrecommit() {
+    long txnId =
+        precommitRow(
+            "staged",
+            IntStream.range(0, 20_000)
+                .mapToObj("0\t%d\t1"::formatted)
+                .collect(Collectors.joining("\n")));
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    for (Member node : fixture.testCluster.getCluster().getNodes()) {
+      fixture.testCluster.destroyDisk(node);
+      fixture.testCluster.getCluster().startMember(node);
+      Polling.sleep(Duration.ofSeconds(15));
+    }
+
+    assertThat(finishLoad(txnId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events")).hasSize(20_000);
   }
 
   private long precommitRow(String label, String row) {

@@ -15,6 +15,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.catalog.CatalogMaintenance;
 import io.yardmaster.master.catalog.CommandExecutor;
+import io.yardmaster.master.catalog.PrecommitBackupCleaner;
 import io.yardmaster.master.catalog.ReplicaCreator;
 import io.yardmaster.master.catalog.RetiredReplicaScanner;
 import io.yardmaster.master.compaction.CompactionMonitor;
@@ -69,7 +70,12 @@ final class ActiveMaster {
             nodeCommands);
     commands =
         new CommandExecutor(
-            term, nodes, placer, new ReplicaCreator(term, repairs, nodeCommands), transactions);
+            term,
+            nodes,
+            placer,
+            new ReplicaCreator(term, repairs, nodeCommands),
+            new PrecommitBackupCleaner(term, nodeCommands),
+            transactions);
 
     nodes.start(reports::requestReport);
     transactions.start();

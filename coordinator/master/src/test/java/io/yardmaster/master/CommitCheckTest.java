@@ -73,6 +73,20 @@ class CommitCheckTest extends ActiveMasterTestBase {
   }
 
   @Test
+  void refusedCommitFromClosedIdBlockIsReportedAsAborted() {
+    Commit.Builder commit = createCommit();
+    commit.getLabelsBuilder(0).setTableName("staging");
+    executeCommand(
+        Command.newBuilder()
+            .setOpenIdBlock(Command.OpenIdBlock.newBuilder().setCoordinatorAddress("c:1")));
+
+    TransactionStatus status = executeCommit(commit);
+
+    assertThat(status.getState()).isEqualTo(TransactionState.ABORTED);
+    assertThat(status.getAbortReason()).contains("replaced or renamed");
+  }
+
+  @Test
   void holdWaitsOnlyForAwaitedPartitions() {
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     long healthyId = addPartition("healthy", 1);

@@ -106,6 +106,9 @@ public enum Feature {
   /** A new user has an id, to which its sessions and incidents belong. */
   ACCOUNT_IDS(3),
 
+  /** A staged pre-commit has a published copy of its writes; see {@link PrecommitBackups}. */
+  PRECOMMIT_BACKUPS(3),
+
   /** A pre-commit stores the names under which its load resolved the table. */
   PRECOMMIT_TABLE_NAMES(3),
 

@@ -150,7 +150,9 @@ public record MetadataImage(
 
   /** Returns the table of a partition of this image, even if either is recycled. */
   public Table getTableOf(Partition partition) {
-    return requireNonNull(catalog.tables().get(partition.tableId()));
+    return PrecommitBackups.isBackup(partition)
+        ? PrecommitBackups.createTable(partition.layout().getReplicationFactor())
+        : requireNonNull(catalog.tables().get(partition.tableId()));
   }
 
   /** Returns whether the nodes have created the replicas of each partition that still exists. */

@@ -1,6 +1,7 @@
 package io.yardmaster.simulator;
 
 import com.google.common.collect.Multiset;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.simulator.cluster.ClusterInspector;
@@ -135,11 +136,13 @@ public final class Simulation {
   }
 
   /**
-   * Waits between two disks only for the committed versions, so a pre-commit can lose every copy.
+   * With backups, a pre-commit must regain its copy of each disk. Below their feature level, it can
+   * lose every copy, which must be reported.
    */
   private void replaceDisksUnderPrecommits() {
     List<NodeHost> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, scheduler.getRandom());
+    boolean hasBackups = cluster.getCommittedImage().supports(Feature.PRECOMMIT_BACKUPS);
     runRequests(workload::precommitLoads);
     for (NodeHost node : nodes) {
       scheduler.traceEvent("replacing the disk of", node);
@@ -150,10 +153,17 @@ public final class Simulation {
       node.startIfDead();
       runUntilResolved(
           () -> inspector.findUnderReplicatedTablet().or(inspector::findUnreportedPrecommit));
+      if (hasBackups) {
+        runUntilResolved(inspector::findUnderReplicatedPrecommit);
+        scheduler.incrementCounter("disk replaced under backed-up pre-commits");
+      }
       scheduler.runFor(LIVENESS_DELAY);
     }
     runRequests(workload::probeTables);
-    runRequests(() -> workload.finishPrecommits(txnId -> inspector.countStagedCopies(txnId) == 0));
+    runRequests(
+        () ->
+            workload.finishPrecommits(
+                txnId -> !hasBackups && inspector.countStagedCopies(txnId) == 0));
     runUntilResolved(inspector::findUnconvergedState);
     runRequests(workload::probeTables);
   }

@@ -41,6 +41,7 @@ class SimulationTest {
             "load: COMMITTED",
             "second phase: VISIBLE",
             "second phase: every copy lost",
+            "disk replaced under backed-up pre-commits",
             "journaled pre-commit: shared a version",
             "query: key overwritten",
             "panel: answered by the cache",

@@ -81,6 +81,7 @@ public final class AdoptionPlanner {
       checkFence(probe);
       Map<Long, List<StoredReplica>> replicas =
           new ReplicaLister(tier, listed).listReplicas(probe.nodes());
+      BackupAdopter backups = BackupAdopter.extractBackups(replicas);
       MetadataImage manifest =
           removeInferredKeys(
               NodeCheck.removeReplacedNodes(listed, probe, recover, findings), replicas);
@@ -138,7 +139,7 @@ public final class AdoptionPlanner {
               .buildImage(catalog, accounts, Iterables.concat(replicas.values()));
       return new AdoptionPlan(
           reader.readDigest(),
-          image,
+          backups.addBackups(image),
           target,
           labelCount,
           findings.stream().distinct().sorted(Comparator.comparing(Finding::kind)).toList());

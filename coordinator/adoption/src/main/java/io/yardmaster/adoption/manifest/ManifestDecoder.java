@@ -29,6 +29,7 @@ import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.PartitionStatistics;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -38,6 +39,7 @@ import io.yardmaster.metadata.proto.Account;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.PrecommitBackup;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.StorageNode;
@@ -63,7 +65,7 @@ import org.pcollections.TreePMap;
 final class ManifestDecoder {
   private final DdlDecoder ddlDecoder = new DdlDecoder();
   private final int formatVersion;
-  private final ClusterState cluster;
+  private ClusterState cluster;
   private final Map<Long, StorageNode> nodes = new HashMap<>();
   private final Map<Long, Partition> partitions = new HashMap<>();
   private final TransactionDecoder transactions = new TransactionDecoder(partitions);
@@ -314,7 +316,28 @@ final class ManifestDecoder {
         "txn_id=%d is not below next_txn_id=%d",
         line.txnId(),
         cluster.getNextTxnId());
+    if (line.backupPartitionId() != 0) {
+      addBackup(line);
+    }
     transactions.addTransaction(line, getReferenced(catalog.tables(), "table_id", line.tableId()));
+  }
+
+  /** An adoption finds the backup's replicas on the nodes, and adds its partition. */
+  private void addBackup(TransactionLine line) {
+    checkValid(
+        formatVersion >= ManifestLine.LATEST_FORMAT_VERSION,
+        "backup_partition_id needs format_version=%d",
+        ManifestLine.LATEST_FORMAT_VERSION);
+    int index = PrecommitBackups.findIndex(cluster, line.txnId());
+    checkValid(index < 0, "txn_id=%d is listed twice", line.txnId());
+    cluster =
+        cluster.toBuilder()
+            .addPrecommitBackups(
+                -index - 1,
+                PrecommitBackup.newBuilder()
+                    .setTxnId(line.txnId())
+                    .setPartitionId(checkId("backup_partition_id", line.backupPartitionId())))
+            .build();
   }
 
   private Tablet decodeTablet(TabletEntry entry) {

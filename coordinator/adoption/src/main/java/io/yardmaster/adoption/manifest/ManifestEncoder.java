@@ -17,6 +17,7 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -60,7 +61,9 @@ record ManifestEncoder(MetadataImage image) {
         image.accounts().users().values().stream().map(AccountCodec::encodeUser),
         image.catalog().databases().values().stream().flatMap(this::encodeDatabase),
         image.catalog().tables().values().stream().map(this::encodeTable),
-        image.partitions().values().stream().map(this::encodePartition),
+        image.partitions().values().stream()
+            .filter(partition -> !PrecommitBackups.isBackup(partition))
+            .map(this::encodePartition),
         image.unfinishedTransactions().values().stream()
             .filter(
                 transaction ->
@@ -180,6 +183,7 @@ record ManifestEncoder(MetadataImage image) {
                         write.getPartitionId(), write.getVersion(), write.getBucketsList()))
             .toList(),
         Base64.getEncoder().encodeToString(transaction.getRows().toByteArray()),
+        PrecommitBackups.findBackup(image, status.getTxnId()).map(Partition::id).orElse(0L),
         transaction.getPrecommitTxnIdsList(),
         isLatestFormat() ? transaction.getDatabaseName() : "",
         isLatestFormat() ? transaction.getTableName() : "");

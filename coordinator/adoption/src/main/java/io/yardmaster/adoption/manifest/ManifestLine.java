@@ -98,6 +98,7 @@ sealed interface ManifestLine {
       long precommitTimeoutMillis,
       List<VersionEntry> partitions,
       String rows,
+      long backupPartitionId,
       List<Long> precommitTxnIds,
       String databaseName,
       String tableName)

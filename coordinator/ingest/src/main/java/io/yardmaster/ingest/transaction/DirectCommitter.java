@@ -34,7 +34,8 @@ public final class DirectCommitter implements LoadCommitter {
       WriteSchema schema, Chunk chunk, LoadLabel label, CommitOptions options, long deadlineNanos) {
     return runAttempts(
         () ->
-            LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema)
+            LoadTransaction.begin(
+                    context, LoadTransaction.Kind.UNGROUPED, schema, options.twoPhase())
                 .thenComposeAsync(
                     transaction ->
                         transaction.commit(chunk, List.of(label), options, deadlineNanos),

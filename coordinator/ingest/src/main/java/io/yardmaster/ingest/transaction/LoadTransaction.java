@@ -7,6 +7,7 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LoadLabel;
@@ -14,6 +15,7 @@ import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.WriteRowsRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -35,6 +37,8 @@ public final class LoadTransaction {
   enum Kind {
     /** It has already waited for the rate limiter. */
     GROUP,
+    /** It is the only version of its partition, so it needs no rate limit. */
+    BACKUP,
     UNGROUPED
   }
 
@@ -43,6 +47,7 @@ public final class LoadTransaction {
   private final WriteSchema schema;
   private final long txnId;
   private final ReplicaWriter writer;
+  private final @Nullable PrecommitBackupWriter backup;
   private WriteEffects effects = WriteEffects.NONE;
   private int chunkCount;
   private boolean ended;
@@ -50,19 +55,31 @@ public final class LoadTransaction {
   private long writeStartNanos;
   private long commitStartNanos;
 
-  private LoadTransaction(TransactionContext context, Kind kind, WriteSchema schema, long txnId) {
+  private LoadTransaction(
+      TransactionContext context, Kind kind, WriteSchema schema, long txnId, boolean twoPhase) {
     this.context = context;
     this.kind = kind;
     this.schema = schema;
     this.txnId = txnId;
-    writer = new ReplicaWriter(context, txnId, schema);
+    WriteRowsRequest requestTemplate =
+        WriteRowsRequest.newBuilder()
+            .setTxnId(txnId)
+            .addAllColumns(schema.columns())
+            .setPartial(schema.partial())
+            .build();
+    backup =
+        twoPhase && PrecommitBackups.areEnabled(context.getImage())
+            ? new PrecommitBackupWriter(context, requestTemplate)
+            : null;
+    writer = new ReplicaWriter(context, requestTemplate, backup);
   }
 
   /** Can be called on any thread. */
   static CompletableFuture<LoadTransaction> begin(
-      TransactionContext context, Kind kind, WriteSchema schema) {
+      TransactionContext context, Kind kind, WriteSchema schema, boolean twoPhase) {
     return allocateTxnId(context)
-        .thenApplyAsync(txnId -> new LoadTransaction(context, kind, schema, txnId), context.loop());
+        .thenApplyAsync(
+            txnId -> new LoadTransaction(context, kind, schema, txnId, twoPhase), context.loop());
   }
 
   static CompletableFuture<Long> allocateTxnId(TransactionContext context) {
@@ -89,7 +106,7 @@ public final class LoadTransaction {
       List<LoadLabel> labels,
       CommitOptions options,
       long deadlineNanos) {
-    return begin(context, Kind.GROUP, schema)
+    return begin(context, Kind.GROUP, schema, options.twoPhase())
         .thenComposeAsync(
             transaction -> transaction.commit(rows, labels, options, deadlineNanos),
             context.loop());
@@ -97,7 +114,12 @@ public final class LoadTransaction {
 
   /** Writes a chunk other than the last. */
   CompletableFuture<Void> writeChunk(Chunk chunk, long deadlineNanos) {
-    return abortOnFailure(sendChunk(chunk, /* last= */ false, deadlineNanos));
+    CompletableFuture<Void> write = sendChunk(chunk, /* last= */ false, deadlineNanos);
+    PrecommitBackupWriter backupWriter = backup;
+    return abortOnFailure(
+        backupWriter == null
+            ? write
+            : write.thenCompose(_ -> backupWriter.writeItems(deadlineNanos)));
   }
 
   /** Writes the last chunk and commits. */
@@ -105,7 +127,7 @@ public final class LoadTransaction {
       Chunk lastChunk, List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
     return abortOnFailure(
         sendChunk(lastChunk, /* last= */ true, deadlineNanos)
-            .thenCompose(_ -> sendCommit(labels, options, deadlineNanos)));
+            .thenCompose(_ -> backUpAndCommit(createCommit(labels, options), deadlineNanos)));
   }
 
   /** Has no effect once the commit has been sent. */
@@ -116,6 +138,9 @@ public final class LoadTransaction {
     }
     ended = true;
     writer.close();
+    if (backup != null) {
+      backup.abort(reason);
+    }
     if (!writer.getNodeIds().isEmpty()) {
       sendAbort(reason);
     }
@@ -202,8 +227,24 @@ public final class LoadTransaction {
         .thenApplyAsync(image -> image, context.loop());
   }
 
-  private CompletableFuture<CommitDecision> sendCommit(
-      List<LoadLabel> labels, CommitOptions options, long deadlineNanos) {
+  /** A refusal of the backup's commit has the same causes and remedies as one of {@code commit}. */
+  private CompletableFuture<CommitDecision> backUpAndCommit(Commit commit, long deadlineNanos) {
+    if (backup == null) {
+      return sendCommit(commit, deadlineNanos);
+    }
+    return backup
+        .commitItems(deadlineNanos)
+        .thenCompose(
+            refusal -> {
+              if (refusal.isEmpty()) {
+                return sendCommit(commit, deadlineNanos);
+              }
+              abort("the commit of its backup was refused");
+              return CompletableFuture.completedFuture(refusal.get());
+            });
+  }
+
+  private Commit createCommit(List<LoadLabel> labels, CommitOptions options) {
     context.loop().checkThread();
     context.guard().checkPartitions(writer.getPartitionIds());
 
@@ -222,7 +263,11 @@ public final class LoadTransaction {
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
     effects.describeMasterChecks(writes, options, image).ifPresent(builder::setMasterChecks);
-    Commit commit = builder.build();
+    return builder.build();
+  }
+
+  private CompletableFuture<CommitDecision> sendCommit(Commit commit, long deadlineNanos) {
+    context.loop().checkThread();
     ended = true;
     commitStartNanos = context.loop().nanoTime();
     return proposeCommit(context, commit, deadlineNanos)

@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one transaction to every replica of the tablets that get a rowset. It proceeds on a
@@ -54,6 +55,7 @@ final class ReplicaWriter {
 
   private final TransactionContext context;
   private final WriteRowsRequest requestTemplate;
+  private final @Nullable PrecommitBackupWriter backup;
 
   /** The written tablets, by partition id and bucket. */
   private final SortedMap<Long, SortedMap<Integer, TabletWrite>> tabletsByPartition =
@@ -74,14 +76,14 @@ final class ReplicaWriter {
   private boolean sealed;
   private long backgroundBytes;
 
-  ReplicaWriter(TransactionContext context, long txnId, WriteSchema schema) {
+  /** {@code backup} gets every item, including the empty ones, which also take a sequence (W1). */
+  ReplicaWriter(
+      TransactionContext context,
+      WriteRowsRequest requestTemplate,
+      @Nullable PrecommitBackupWriter backup) {
     this.context = context;
-    requestTemplate =
-        WriteRowsRequest.newBuilder()
-            .setTxnId(txnId)
-            .addAllColumns(schema.columns())
-            .setPartial(schema.partial())
-            .build();
+    this.requestTemplate = requestTemplate;
+    this.backup = backup;
     keepAliveNanos = context.loop().nanoTime() + KEEP_ALIVE_INTERVAL.toNanos();
     pinNanos = context.loop().nanoTime();
     timer = context.loop().schedule(CHECK_INTERVAL, this::checkTimeouts);
@@ -258,6 +260,9 @@ final class ReplicaWriter {
       WriteItem.Builder item = tablet.createItem(chunk, requiresItem.test(tablet), sealed);
       if (item == null) {
         continue;
+      }
+      if (backup != null) {
+        backup.addItem(tablet.getPartitionId(), tablet.getBucket(), item.build());
       }
       for (ReplicaWrite replica : tablet.getReplicas()) {
         if (replica.failure == null) {

@@ -25,7 +25,8 @@ public final class StreamingTransaction {
     this.context = context;
     this.schema = schema;
     this.options = options;
-    transaction = LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema);
+    transaction =
+        LoadTransaction.begin(context, LoadTransaction.Kind.UNGROUPED, schema, options.twoPhase());
     previousWrite = transaction;
     // Loads into a randomly distributed table must not all start at the same bucket.
     chunkNumber = context.loop().currentTimeMillis();

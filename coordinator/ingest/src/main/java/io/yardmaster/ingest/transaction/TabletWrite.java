@@ -89,6 +89,14 @@ final class TabletWrite {
         && layout.hasMajority(bucket, slot -> slot != firstSlot);
   }
 
+  long getPartitionId() {
+    return partitionId;
+  }
+
+  int getBucket() {
+    return bucket;
+  }
+
   List<ReplicaWrite> getReplicas() {
     return replicas;
   }

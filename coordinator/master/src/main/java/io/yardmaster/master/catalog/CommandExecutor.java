@@ -42,6 +42,7 @@ public final class CommandExecutor {
   private final NodeMonitor nodes;
   private final ReplicaPlacer placer;
   private final ReplicaCreator replicaCreator;
+  private final PrecommitBackupCleaner backupCleaner;
   private final TransactionManager transactions;
   private final CatalogLimits limits;
 
@@ -50,17 +51,20 @@ public final class CommandExecutor {
       NodeMonitor nodes,
       ReplicaPlacer placer,
       ReplicaCreator replicaCreator,
+      PrecommitBackupCleaner backupCleaner,
       TransactionManager transactions) {
     this.term = term;
     this.nodes = nodes;
     this.placer = placer;
     this.replicaCreator = replicaCreator;
+    this.backupCleaner = backupCleaner;
     this.transactions = transactions;
     limits = new CatalogLimits(term, nodes, placer);
   }
 
   /** Finishes the partitions that an earlier master left half created. */
   public void start() {
+    backupCleaner.start();
     MetadataImage image = term.getImage();
     term.computeInBackground(
         () ->
@@ -122,6 +126,11 @@ public final class CommandExecutor {
       proposeRefusal(record, expectedOutcome, callback);
       return;
     }
+    if (record.getCommand().hasCreatePrecommitBackup()) {
+      // It is part of a load, which a full catalog does not refuse.
+      proposeRecord(record, callback);
+      return;
+    }
     CatalogConflicts.checkPrecommits(term.getImage(), preview.image());
     CatalogConflicts.checkRecovery(
         record.getCommand().getRecover(), term.getImage(), preview.image());
@@ -151,6 +160,7 @@ public final class CommandExecutor {
         outcome -> {
           nodes.updateNodes();
           replicaCreator.createReplicas(outcome.getPartitionIdsList());
+          outcome.getPartitionIdsList().forEach(backupCleaner::trackPartition);
           callback.accept(outcome);
         });
   }

@@ -1,5 +1,6 @@
 package io.yardmaster.master.placement;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.ErrorCode;
@@ -10,6 +11,7 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -72,9 +74,11 @@ public final class ReplicaPlacer {
     lastChangeNanos = term.nanoTime() - SETTLE_TIME.toNanos();
   }
 
-  /** Counts the replicas on each node. */
+  /** Counts the replicas on each node, without the short-lived backups of pre-commits. */
   public static Long2IntOpenHashMap countReplicas(MetadataImage image) {
-    return countReplicas(image.partitions().values());
+    return countReplicas(
+        Collections2.filter(
+            image.partitions().values(), partition -> !PrecommitBackups.isBackup(partition)));
   }
 
   /** Counts the replicas of {@code partitions} on each node. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.proto.StorageNode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -131,7 +132,7 @@ final class Rebalancer {
   private Collection<Partition> samplePartitions() {
     List<Partition> partitions =
         cluster.image().partitions().values().stream()
-            .filter(Partition::created)
+            .filter(partition -> partition.created() && !PrecommitBackups.isBackup(partition))
             .filter(
                 partition ->
                     !rates.hasLongRetainedHistory(partition)

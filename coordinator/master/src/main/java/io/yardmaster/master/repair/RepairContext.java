@@ -18,4 +18,5 @@ record RepairContext(
     RepairFailures failures,
     ReplicaChangeGate changeGate,
     CommitPauses commitPauses,
+    RowsetRestager restager,
     PinRegistry pins) {}

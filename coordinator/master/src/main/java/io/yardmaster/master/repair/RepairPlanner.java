@@ -12,10 +12,12 @@ import io.yardmaster.master.repair.RepairStep.Promote;
 import io.yardmaster.master.repair.RepairStep.Publish;
 import io.yardmaster.master.repair.RepairStep.Quarantine;
 import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.UnfinishedWrite;
@@ -61,6 +63,9 @@ record RepairPlanner(
     /** Returns whether the node has refused a command of this repair. */
     boolean hasRefused(long nodeId);
 
+    /** Returns whether this repair has already tried to restage rowsets on {@code replica}. */
+    boolean hasRestaged(Replica replica);
+
     /** Returns whether the node is dropped, or has been dead for its grace period. */
     boolean isExpired(long nodeId);
 
@@ -93,6 +98,7 @@ record RepairPlanner(
         .or(() -> findStep(this::findFullDestination))
         .or(() -> findOrder(this::findClone))
         .or(this::findDiscardedRowset)
+        .or(() -> findOrder(this::findRestaging))
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
         .or(this::findMembershipChange)
@@ -326,6 +332,43 @@ record RepairPlanner(
         : Optional.of(new Publish(replica, transactions));
   }
 
+  /**
+   * One attempt for each replica, so that failures and new loads delay no later step for long. A
+   * committed rowset needs only one copy, which is published and cloned. A tablet without its
+   * earlier rows gets none, because a copy would admit a second phase that cannot become visible.
+   */
+  private Optional<RepairStep> findRestaging(Replica replica) {
+    if (nodes.hasRestaged(replica)
+        || observation.getContiguousVersion(replica) == 0
+        || !hasSource()) {
+      return Optional.empty();
+    }
+    List<Long> txnIds =
+        unfinishedWrites.stream()
+            .filter(
+                write ->
+                    write.isPrecommitted()
+                        ? !observation.hasRowset(replica, write)
+                        : streamWritableReplicas()
+                            .noneMatch(other -> observation.hasRowset(other, write)))
+            .filter(this::hasLiveBackup)
+            .map(UnfinishedWrite::txnId)
+            .toList();
+    return txnIds.isEmpty() ? Optional.empty() : Optional.of(new Restage(replica, txnIds));
+  }
+
+  private boolean hasLiveBackup(UnfinishedWrite write) {
+    return !write.transaction().getLostRowsDiscarded()
+        && PrecommitBackups.findBackup(history.image(), write.txnId()).stream()
+            .flatMap(backup -> backup.layout().getTablet(0).getVoters().stream())
+            .map(Replica::nodeId)
+            .anyMatch(
+                nodeId ->
+                    tablet.hasReplicaOn(nodeId)
+                        ? observation.responses().containsKey(nodeId)
+                        : nodes.isAlive(nodeId));
+  }
+
   private Optional<RepairStep> findPromotion(Replica replica) {
     if (replica.isVoting()
         || observation.getContiguousVersion(replica) < getObservedVisibleVersion()) {
@@ -341,7 +384,7 @@ record RepairPlanner(
       // Replay removes no voter before a majority is complete (S9), so the voters must grow first.
       return Optional.of(new Promote(replica, /* replacedReplicaId= */ 0));
     }
-    // A staged rowset cannot be cloned (C3), so a move waits for the second phase.
+    // A staged rowset cannot be cloned (C3), so a move waits until it is restaged or committed.
     boolean losesCopy =
         unfinishedWrites.stream()
             .filter(UnfinishedWrite::isPrecommitted)
@@ -431,7 +474,8 @@ record RepairPlanner(
   /** Returns whether a newly created replica lacks none of the tablet's rows. */
   private boolean isEmptyTablet() {
     return partition.getVisibleTabletVersion(observation.bucket()) == Partition.INITIAL_VERSION
-        && unfinishedWrites.stream().allMatch(write -> write.transaction().getLostRowsDiscarded());
+        && unfinishedWrites.stream()
+            .allMatch(write -> write.transaction().getLostRowsDiscarded() || hasLiveBackup(write));
   }
 
   private boolean isLeaving(Replica voter) {

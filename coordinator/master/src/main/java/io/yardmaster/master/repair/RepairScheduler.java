@@ -89,6 +89,7 @@ public final class RepairScheduler {
             new RepairFailures(term),
             new ReplicaChangeGate(term),
             new CommitPauses(term),
+            new RowsetRestager(term, nodes, nodeCommands),
             new PinRegistry(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);

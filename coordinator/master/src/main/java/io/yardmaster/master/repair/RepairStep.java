@@ -21,6 +21,9 @@ sealed interface RepairStep {
   /** Replaces a rowset of {@code txnId} that is lost, and that an operator has discarded. */
   record StageEmptyRowset(Replica replica, long txnId) implements RepairStep {}
 
+  /** Stages the rowsets of {@code txnIds} again, from their backups. */
+  record Restage(Replica replica, List<Long> txnIds) implements RepairStep {}
+
   record Publish(Replica replica, List<TransactionVersions> transactions) implements RepairStep {}
 
   record Clone(Replica destination, Replica source, long version) implements RepairStep {}

@@ -14,6 +14,7 @@ import io.yardmaster.master.repair.RepairStep.Promote;
 import io.yardmaster.master.repair.RepairStep.Publish;
 import io.yardmaster.master.repair.RepairStep.Quarantine;
 import io.yardmaster.master.repair.RepairStep.Remove;
+import io.yardmaster.master.repair.RepairStep.Restage;
 import io.yardmaster.master.repair.RepairStep.RetryLater;
 import io.yardmaster.master.repair.RepairStep.StageEmptyRowset;
 import io.yardmaster.master.term.MasterSettings;
@@ -85,11 +86,13 @@ final class TabletRepair implements RepairPlanner.NodeView {
   private final Consumer<Result> callback;
   private final Set<Long> refusingNodeIds = new HashSet<>();
   private final Set<Long> failedNodeIds = new HashSet<>();
+  private final Set<Long> restagedReplicaIds = new HashSet<>();
   private final Map<Long, Long> latencyNanosByNodeId = new TreeMap<>();
   private final List<Runnable> diskReservations = new ArrayList<>();
   private Runnable pauseRelease = () -> {};
   private boolean hasRequestedPause;
   private boolean awaitsPause;
+  private boolean isRestaging;
   private int failedSourceCount;
   private int overtakenCloneCount;
   private long cloneDestinationId;
@@ -116,9 +119,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
     return cloneDestinationId;
   }
 
-  /** Returns whether the repair waits for a clone or for a pause of commits. */
+  /** Returns whether the repair waits for a clone, a restaging or a pause of commits. */
   boolean isWaiting() {
-    return cloneDestinationId != 0 || awaitsPause;
+    return cloneDestinationId != 0 || awaitsPause || isRestaging;
   }
 
   /** Returns the live nodes that did not answer or execute a command, unless they were busy. */
@@ -182,6 +185,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
   @Override
   public boolean hasRefused(long nodeId) {
     return refusingNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean hasRestaged(Replica replica) {
+    return restagedReplicaIds.contains(replica.id());
   }
 
   @Override
@@ -325,6 +333,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       }
       case StageEmptyRowset(Replica replica, long txnId) ->
           stageEmptyRowset(partition, replica, txnId);
+      case Restage(Replica replica, List<Long> txnIds) -> restageRowsets(tablet, replica, txnIds);
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
           nodeCommands.publishVersions(
               replica.nodeId(), transactions, reply -> continueAfterReply(replica.nodeId(), reply));
@@ -367,6 +376,21 @@ final class TabletRepair implements RepairPlanner.NodeView {
               change.setRemoveReplicaId(replica.id()),
               () -> dropReplica(replica, observation));
     }
+  }
+
+  private void restageRowsets(Tablet tablet, Replica replica, List<Long> txnIds) {
+    restagedReplicaIds.add(replica.id());
+    isRestaging = true;
+    context
+        .restager()
+        .restageRowsets(
+            tablet.id(),
+            replica,
+            txnIds,
+            () -> {
+              isRestaging = false;
+              observeReplicas();
+            });
   }
 
   private void stageEmptyRowset(Partition partition, Replica replica, long txnId) {

@@ -128,6 +128,15 @@ public final class Term {
    * with {@code STATUS_UNSPECIFIED} and the cause as its message.
    */
   public void callNode(Request.Builder request, Duration timeout, Consumer<Reply> callback) {
+    callNode(request, TrafficClass.ORDER, timeout, callback);
+  }
+
+  /** For calls that carry rows, which must not delay the commands on the same connection (N2). */
+  public void callNode(
+      Request.Builder request,
+      TrafficClass trafficClass,
+      Duration timeout,
+      Consumer<Reply> callback) {
     environment.loop().checkThread();
     StorageNode node = getImage().nodes().get(request.getNodeId());
     if (node == null) {
@@ -144,7 +153,7 @@ public final class Term {
           callback.andThen(_ -> pendingCommands.releaseCommands(node.getId())));
     } else {
       pendingCommands.sendOrHold(
-          node.getId(), () -> sendRequest(node, TrafficClass.ORDER, message, timeout, callback));
+          node.getId(), () -> sendRequest(node, trafficClass, message, timeout, callback));
     }
   }
 

@@ -7,6 +7,7 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,14 +49,19 @@ record CommitRefusal(AbortCause cause, String reason, List<LabelStatus> takenLab
                     labels));
   }
 
-  /** Returns the abort's {@code outcome} with this cause, unless an earlier decision prevailed. */
+  /**
+   * Returns the abort's {@code outcome} with this cause, unless an earlier decision prevailed.
+   * Replay records no abort of a txn_id in a closed block, which can never commit either (S5).
+   */
   Outcome describeOutcome(Outcome outcome) {
-    if (outcome.getTransaction().getState() != TransactionState.ABORTED
-        || cause == AbortCause.REQUESTED) {
+    Outcome.Builder result = outcome.toBuilder();
+    TransactionStatus.Builder status = result.getTransactionBuilder();
+    if (status.getState() == TransactionState.UNKNOWN) {
+      status.setState(TransactionState.ABORTED).setAbortReason(reason);
+    } else if (status.getState() != TransactionState.ABORTED || cause == AbortCause.REQUESTED) {
       return outcome;
     }
-    Outcome.Builder result = outcome.toBuilder().addAllTakenLabels(takenLabels);
-    result.getTransactionBuilder().setAbortCause(cause);
-    return result.build();
+    status.setAbortCause(cause);
+    return result.addAllTakenLabels(takenLabels).build();
   }
 }

@@ -10,6 +10,7 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.TransactionObservation.TabletCopies;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.WrittenTablet;
@@ -18,19 +19,22 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.GetReplicasRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Checks that the nodes still hold the rowsets of unfinished transactions. Staged rowsets cannot be
- * cloned (C3), so a pre-committed load regains no lost copy until it commits.
+ * Checks that the nodes still hold the rowsets of unfinished transactions. It requests the repair
+ * of those with a backup, and reports the rest.
  */
 public final class TransactionMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -38,7 +42,10 @@ public final class TransactionMonitor {
   private static final String EARLIER_LOSS_REMEDY =
       "or the tablet's earlier rows. Restore a node's disk, or TRUNCATE that partition with FORCE, which unblocks the transaction's other partitions";
 
-  private record Findings(Map<Long, String> alertsByTxnId, int degradedTabletCount) {}
+  private record Findings(
+      Map<Long, String> alertsByTxnId,
+      int degradedTabletCount,
+      Collection<TabletCopies> restorableTablets) {}
 
   private record TabletLocations(MetadataImage image, ListMultimap<Long, Long> tabletIdsByNode) {}
 
@@ -46,7 +53,7 @@ public final class TransactionMonitor {
   private final NodeMonitor nodes;
   private final RepairScheduler repairs;
   private final NodeCommands nodeCommands;
-  private Findings findings = new Findings(Map.of(), 0);
+  private Findings findings = new Findings(Map.of(), 0, List.of());
 
   public TransactionMonitor(
       Term term, NodeMonitor nodes, RepairScheduler repairs, NodeCommands nodeCommands) {
@@ -86,12 +93,12 @@ public final class TransactionMonitor {
         locateTablets(List.of(transaction), term.getImage()),
         _ -> false,
         observation -> {
-          Set<Long> expiredNodeIds = listExpiredNodeIds();
           List<TabletCopies> lostTablets =
-              observation
-                  .countCopies(transaction)
-                  .filter(tablet -> isLost(tablet, expiredNodeIds))
-                  .toList();
+              listLostTablets(
+                  transaction,
+                  observation.countCopies(transaction),
+                  observation,
+                  listExpiredNodeIds());
           Optional<TabletCopies> withoutBase = findTabletWithoutBase(lostTablets);
           if (withoutBase.isPresent()) {
             callback.accept(
@@ -105,7 +112,7 @@ public final class TransactionMonitor {
           callback.accept(
               lostTablets.isEmpty()
                   ? Optional.of(
-                      "each tablet has a replica that holds them, or whose node may return. Start the dead backends, or wait for dead_node_grace_period")
+                      "each tablet has a replica that holds them or a backup of them, or whose node may return. Start the dead backends, or wait for dead_node_grace_period")
                   : observation
                       .findPrecommitWithoutCopy(
                           lostTablets.stream()
@@ -174,12 +181,17 @@ public final class TransactionMonitor {
       Set<Long> expiredNodeIds) {
     Map<Long, String> alertsByTxnId = new HashMap<>();
     Set<Long> degradedTabletIds = new HashSet<>();
+    Map<Long, TabletCopies> restorableTabletsById = new TreeMap<>();
     for (TransactionStatus transaction : transactions) {
       List<TabletCopies> degraded =
           observation.countCopies(transaction).filter(tablet -> tablet.missingCount() > 0).toList();
       degraded.forEach(tablet -> degradedTabletIds.add(tablet.tabletId()));
       List<TabletCopies> lostTablets =
-          degraded.stream().filter(tablet -> isLost(tablet, expiredNodeIds)).toList();
+          listLostTablets(transaction, degraded.stream(), observation, expiredNodeIds);
+      if (!degraded.isEmpty()
+          && observation.mayHaveBackup(transaction.getTxnId(), expiredNodeIds)) {
+        degraded.forEach(tablet -> restorableTabletsById.put(tablet.tabletId(), tablet));
+      }
       findTabletWithoutBase(lostTablets)
           .or(() -> lostTablets.stream().findFirst())
           .map(tablet -> describeLoss(transaction, tablet, observation))
@@ -193,7 +205,7 @@ public final class TransactionMonitor {
                               describeMinority(observation.describeRows(transaction, tablet))))
           .ifPresent(alert -> alertsByTxnId.put(transaction.getTxnId(), alert));
     }
-    return new Findings(alertsByTxnId, degradedTabletIds.size());
+    return new Findings(alertsByTxnId, degradedTabletIds.size(), restorableTabletsById.values());
   }
 
   /** An empty rowset can replace the lost one only on a replica with all earlier versions. */
@@ -230,6 +242,8 @@ public final class TransactionMonitor {
                     image -> image.unfinishedTransactions().containsKey(txnId),
                     message));
     repairs.setDegradedTabletCount(next.degradedTabletCount());
+    next.restorableTablets()
+        .forEach(tablet -> repairs.checkTablet(tablet.partition().id(), tablet.bucket()));
     findings = next;
     scheduleCheck();
   }
@@ -238,8 +252,21 @@ public final class TransactionMonitor {
     return "unreplicated transaction " + txnId;
   }
 
-  private static boolean isLost(TabletCopies tablet, Set<Long> expiredNodeIds) {
-    return tablet.copyCount() == 0 && expiredNodeIds.containsAll(tablet.unobservedNodeIds());
+  /** Returns the {@code tablets} whose rowset neither a replica nor the backup can restore. */
+  private static List<TabletCopies> listLostTablets(
+      TransactionStatus transaction,
+      Stream<TabletCopies> tablets,
+      TransactionObservation observation,
+      Set<Long> expiredNodeIds) {
+    return tablets
+        .filter(
+            tablet ->
+                tablet.copyCount() == 0 && expiredNodeIds.containsAll(tablet.unobservedNodeIds()))
+        .filter(
+            tablet ->
+                !tablet.hasVisibleVersion()
+                    || !observation.mayHaveBackup(transaction.getTxnId(), expiredNodeIds))
+        .toList();
   }
 
   private Set<Long> listExpiredNodeIds() {
@@ -250,8 +277,12 @@ public final class TransactionMonitor {
       List<TransactionStatus> transactions, MetadataImage image) {
     ListMultimap<Long, Long> tabletIdsByNode = ArrayListMultimap.create();
     transactions.stream()
-        .flatMap(status -> WrittenTablet.listTablets(image, status).stream())
-        .map(WrittenTablet::tablet)
+        .flatMap(
+            status ->
+                Stream.concat(
+                    WrittenTablet.listTablets(image, status).stream().map(WrittenTablet::tablet),
+                    PrecommitBackups.findBackup(image, status.getTxnId()).stream()
+                        .map(backup -> backup.layout().getTablet(0))))
         .distinct()
         .forEach(
             tablet ->

@@ -3,8 +3,10 @@ package io.yardmaster.master.transaction;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.UnfinishedWrite;
+import io.yardmaster.metadata.proto.ReplicaState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.protocol.ReplicaInfo;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -83,6 +85,22 @@ record TransactionObservation(
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether the backup of {@code txnId} was observed, or is on a node that may return. */
+  boolean mayHaveBackup(long txnId, Set<Long> expiredNodeIds) {
+    return PrecommitBackups.findBackup(image, txnId).stream()
+        .flatMap(backup -> backup.layout().getTablet(0).replicas().stream())
+        .filter(replica -> replica.state() != ReplicaState.QUARANTINED)
+        .anyMatch(
+            replica -> {
+              ObservedReplica observed = replicasById.get(replica.id());
+              return observed == null
+                  ? unobservedNodeIds.contains(replica.nodeId())
+                      && !expiredNodeIds.contains(replica.nodeId())
+                  : !observed.info().getCorrupt()
+                      && observed.info().getContiguousVersion() >= PrecommitBackups.VERSION;
+            });
   }
 
   String describeRows(TransactionStatus transaction, TabletCopies tablet) {

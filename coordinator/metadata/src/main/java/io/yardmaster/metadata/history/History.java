@@ -9,6 +9,7 @@ import com.google.protobuf.Int64Value;
 import io.yardmaster.metadata.Database;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelRelease;
@@ -225,6 +226,10 @@ public record History(VersionedStore store, MetadataImage image) {
   /** Returns whether this journal once placed a replica and no longer does, so it may go (S10). */
   public boolean isReplicaRetired(ReplicaInfo replica) {
     long replicaId = replica.getReplicaId();
+    if (replica.getTableId() == PrecommitBackups.TABLE_ID) {
+      // After an adoption or a forced recovery too, only a placed backup is ever read.
+      return replicaId < image.nextId() && !image.isPlaced(replica);
+    }
     return isAdopted(replicaId)
         ? store.find(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.parser()).isPresent()
         : replicaId < image.nextId()

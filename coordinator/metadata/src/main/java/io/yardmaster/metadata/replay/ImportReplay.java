@@ -98,6 +98,9 @@ record ImportReplay(MetadataDelta delta) {
     if (image.cluster().getCutOverFinal()) {
       delta.toImage().requireFeature(Feature.FINAL_CUT_OVER, "A manifest of format_version=2");
     }
+    if (image.cluster().getPrecommitBackupsCount() > 0) {
+      delta.toImage().requireFeature(Feature.PRECOMMIT_BACKUPS, "Importing a pre-commit's backup");
+    }
     // The epoch stays below the fence until the master has begun its term again.
     delta.cluster =
         image.cluster().toBuilder()

@@ -210,6 +210,9 @@ public final class JournalReplay {
       case DECOMMISSION_NODES -> nodes.decommissionNodes(command.getDecommissionNodes());
       case DROP_NODES -> nodes.dropNodes(command.getDropNodes());
       case FINALIZE_CUT_OVER -> new ImportReplay(delta).finalizeCutOver();
+      case CREATE_PRECOMMIT_BACKUP ->
+          objectId =
+              new PrecommitBackupReplay(delta).createBackup(command.getCreatePrecommitBackup());
       case OPEN_ID_BLOCK ->
           objectId = new ClusterReplay(delta).openIdBlock(command.getOpenIdBlock());
       case KIND_NOT_SET -> throw createUnknownKindError(command, "journal record");

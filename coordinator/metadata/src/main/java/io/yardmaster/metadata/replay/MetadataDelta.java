@@ -9,6 +9,7 @@ import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
@@ -25,6 +26,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -109,6 +111,18 @@ final class MetadataDelta {
 
   void putPartition(Partition partition) {
     partitions = partitions.plus(partition.id(), partition);
+  }
+
+  /** Removes the partition and retires its replicas. */
+  void purgePartition(long partitionId) {
+    TabletLayout layout = getPartition(partitionId).layout();
+    partitions = partitions.minus(partitionId);
+    removeDivergedReplicas(diverged -> diverged.getPartitionId() == partitionId);
+    writeHistory(
+        store ->
+            IntStream.range(0, layout.getSlotCount())
+                .mapToLong(layout::getReplicaId)
+                .forEach(store::putRetiredReplica));
   }
 
   void putTransaction(UnfinishedTransaction transaction) {

@@ -12,7 +12,6 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
-import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.Placement;
@@ -26,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Drops objects into the recycle bin, recovers them, and purges them (S10). */
@@ -274,14 +272,7 @@ record RecycleReplay(MetadataDelta delta) {
               .forEach(partitionId -> purgeObject(RecycledObject.Kind.PARTITION, partitionId));
       case PARTITION, UNRECOGNIZED -> {
         new LabelReplay(delta).recordPurge(delta.getPartition(id));
-        TabletLayout layout = delta.getPartition(id).layout();
-        delta.partitions = delta.partitions.minus(id);
-        delta.removeDivergedReplicas(diverged -> diverged.getPartitionId() == id);
-        delta.writeHistory(
-            history ->
-                IntStream.range(0, layout.getSlotCount())
-                    .mapToLong(layout::getReplicaId)
-                    .forEach(history::putRetiredReplica));
+        delta.purgePartition(id);
       }
     }
     delta.catalog = delta.catalog.withoutObject(id);

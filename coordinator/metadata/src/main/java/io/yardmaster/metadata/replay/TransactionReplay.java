@@ -10,6 +10,7 @@ import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionStatistics;
 import io.yardmaster.metadata.PartitionWrites;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.TabletLayout;
@@ -152,6 +153,9 @@ record TransactionReplay(MetadataDelta delta) {
         }
         Partition visible = partition.withNextVersionVisible(write, load);
         delta.putPartition(visible);
+        if (PrecommitBackups.isBackup(partition)) {
+          continue; // No query reads it.
+        }
         delta.versionChanges.add(
             new VersionChange(
                 partition,
@@ -164,6 +168,7 @@ record TransactionReplay(MetadataDelta delta) {
       }
     }
     delta.removeTransaction(txnId);
+    new PrecommitBackupReplay(delta).purgeBackup(txnId);
   }
 
   private List<LabelStatus> findTakenLabels(long databaseId, Commit commit) {
@@ -188,7 +193,8 @@ record TransactionReplay(MetadataDelta delta) {
       return refuse(
           AbortCause.ID_BLOCK_CLOSED, "the id block of txnId=%d is closed", commit.getTxnId());
     }
-    if (delta.catalog.findTable(commit.getTableId()).isEmpty()) {
+    if (commit.getTableId() != PrecommitBackups.TABLE_ID
+        && delta.catalog.findTable(commit.getTableId()).isEmpty()) {
       return refuse(AbortCause.TARGET_DROPPED, "tableId=%d was dropped", commit.getTableId());
     }
     if (JournaledPrecommitReplay.isSecondPhase(commit)) {
@@ -337,6 +343,7 @@ record TransactionReplay(MetadataDelta delta) {
             .setAbortReason(refusal.reason())
             .build();
     delta.removeTransaction(status.getTxnId());
+    new PrecommitBackupReplay(delta).purgeBackup(status.getTxnId());
     delta.writeHistory(history -> history.putDecision(status));
     return status;
   }

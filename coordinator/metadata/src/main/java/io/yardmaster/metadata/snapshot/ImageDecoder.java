@@ -84,6 +84,7 @@ public final class ImageDecoder {
       case ACCOUNT -> accounts = accounts.withAccount(entry.getAccount());
       case DATABASE -> addDatabase(entry.getDatabase());
       case TABLE -> addTable(entry.getTable());
+      case PRECOMMIT_BACKUP -> addPartitions(entry.getPrecommitBackup());
       case RECYCLED_OBJECT -> catalog = catalog.addToRecycleBin(entry.getRecycledObject());
       case TRANSACTION ->
           transactions =
@@ -111,10 +112,16 @@ public final class ImageDecoder {
     catalog = entry.getRecycled() ? catalog.withDatabase(database) : catalog.linkDatabase(database);
   }
 
-  private void addTable(ImageEntry.TableEntry entry) {
-    PartitionIndex index = PartitionIndex.EMPTY;
+  private void addPartitions(ImageEntry.TableEntry entry) {
     for (ImageEntry.PartitionEntry partition : entry.getPartitionsList()) {
       partitions = partitions.plus(partition.getId(), decodePartition(entry, partition));
+    }
+  }
+
+  private void addTable(ImageEntry.TableEntry entry) {
+    addPartitions(entry);
+    PartitionIndex index = PartitionIndex.EMPTY;
+    for (ImageEntry.PartitionEntry partition : entry.getPartitionsList()) {
       if (!partition.getRecycled()) {
         index = index.plus(new PartitionIndex.Entry(partition.getId(), partition.getDefinition()));
       }

@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.metadata.PrecommitBackupFormat;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.protocol.AbortTransactionsRequest;
+import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Removes a pre-committed load's rowsets from running nodes, which the master cannot notice in
- * time.
+ * Removes a pre-committed load's rowsets and backup from running nodes, which the master cannot
+ * notice in time.
  */
 class LostRowsTest {
   /** Too many for the journal, so that the load is staged on the nodes. */
@@ -64,12 +71,65 @@ class LostRowsTest {
     for (Map<String, String> node : client.executeSql("SHOW BACKENDS")) {
       try (NodeProbe probe =
           new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
+        dropBackup(probe);
         probe.sendRead(
             Request.newBuilder()
                 .setEpoch(probe.fetchNodeInfo().getEpoch())
                 .setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId)));
       }
     }
+  }
+
+  private void dropBackup(NodeProbe probe) throws IOException {
+long tabletId = Long.parseLong( client .executeSql("SHOW TABLETS FROM %s.t".formatted(database)) .getFirst() .get("TabletId"));
+if (probe.fetchReplicas().getGetReplicas().getReplicasList().stream().noneMatch(replica -> replica.getTabletId() == tabletId)) {
+return;
+}
+    Request.Builder request = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
+    List<ReplicaInfo> backups = new ArrayList<>();
+    Polling.requireWithin(
+        Duration.ofMinutes(1),
+        "the backup on " + probe,
+        () -> backups.addAll(findBackup(probe, tabletId).stream().toList()));
+    ReplicaInfo backup = backups.getFirst();
+    request
+        .getDropReplicasBuilder()
+        .addReplicasBuilder()
+        .setTabletId(backup.getTabletId())
+        .setReplicaId(backup.getReplicaId());
+    probe.sendRead(request);
+  }
+
+  /** Other tests leave backups on the shared cluster too. Only this one has the table's tablet. */
+  private Optional<ReplicaInfo> findBackup(NodeProbe probe, long tabletId) {
+    
+    try {
+      for (ReplicaInfo replica : probe.fetchReplicas().getGetReplicas().getReplicasList()) {
+        if (replica.getTableId() != PrecommitBackups.TABLE_ID
+            || replica.getContiguousVersion() != PrecommitBackups.VERSION) {
+          continue;
+        }
+        Request.Builder request = Request.newBuilder();
+        Plan.Builder plan =
+            request
+                .getExecuteFragmentBuilder()
+                .setQueryId(System.nanoTime())
+                .setInlineFirstPage(true)
+                .setTimeoutMillis(10_000)
+                .getPlanBuilder();
+        plan.addNodesBuilder().setScan(PrecommitBackupFormat.createScan(tabletId, 0, 1));
+        plan.addScanReplicasBuilder()
+            .addTabletIds(replica.getTabletId())
+            .addReplicaIds(replica.getReplicaId())
+            .addVersions(PrecommitBackups.VERSION);
+        if (probe.sendRead(request).getExecuteFragment().getPage().getBatchesCount() > 0) {
+          return Optional.of(replica);
+        }
+      }
+    } catch (IOException _) {
+      // Another backup was dropped between the listing and its scan.
+    }
+    return Optional.empty();
   }
 
   private void waitForAllReplicas(String listing, String condition) {

@@ -10,6 +10,7 @@ import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionWrites;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.WrittenTablet;
@@ -208,7 +209,8 @@ final class JournalChecker {
   }
 
   private static boolean isLive(MetadataImage image, Partition partition) {
-    return image.catalog().findTable(partition.tableId()).isPresent()
+    return (PrecommitBackups.isBackup(partition)
+            || image.catalog().findTable(partition.tableId()).isPresent())
         && !image.catalog().recycleBin().containsKey(partition.id());
   }
 

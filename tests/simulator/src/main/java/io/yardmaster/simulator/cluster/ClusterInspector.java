@@ -92,6 +92,14 @@ public record ClusterInspector(SimulatedCluster cluster) {
         .orElse(Scenario.REPLICATION_FACTOR);
   }
 
+  /** Describes a pre-commit that a voter lacks. */
+  public Optional<String> findUnderReplicatedPrecommit() {
+    return cluster.getCommittedImage().unfinishedTransactions().keySet().stream()
+        .filter(txnId -> countStagedCopies(txnId) < Scenario.REPLICATION_FACTOR)
+        .findFirst()
+        .map(txnId -> "txnId=%d has copyCount=%d".formatted(txnId, countStagedCopies(txnId)));
+  }
+
   /**
    * Describes a pre-commit that lacks a copy without a pending tablet, or all copies without an
    * alert.
@@ -119,6 +127,9 @@ public record ClusterInspector(SimulatedCluster cluster) {
     }
     if (image.cluster().getJournaledPrecommitBytes() != 0) {
       return Optional.of("journaledPrecommitBytes=" + image.cluster().getJournaledPrecommitBytes());
+    }
+    if (image.cluster().getPrecommitBackupsCount() != 0) {
+      return Optional.of("remaining backups " + image.cluster().getPrecommitBackupsList());
     }
     if (image.nodes().values().stream().anyMatch(StorageNode::getDecommissioning)) {
       return Optional.of("a decommissioned node has not been dropped");

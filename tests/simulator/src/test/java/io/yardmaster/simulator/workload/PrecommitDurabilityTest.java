@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.cluster.MasterClient;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
+import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
@@ -20,9 +23,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PrecommitDurabilityTest extends ScriptedFixture {
   private long txnId;
 
+  @Override
+  Settings createSettings() {
+    return super.createSettings().with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2");
+  }
+
+  /** The load predates level 3, so it has no backup. */
   @BeforeEach
   void precommitLoad() {
     txnId = loadRow(/* twoPhase= */ true).txnId();
+    getResult(
+        getMaster().executeAdminRequest(AdminRequest.newBuilder().setFeatureLevel(3).build()));
   }
 
   @Test

@@ -34,7 +34,7 @@ class RepairUnderLoadTest extends ScriptedFixture {
   }
 
   @Test
-  void precommitOnOneSurvivingVoterDelaysReplacementButNoLoad() {
+  void precommitOnOneSurvivingVoterDelaysNeitherReplacementNorLoads() {
     NodeHost replacement = addNode();
     voters.getLast().getModel().setDiskFull(true);
     long txnId = loadRow(/* twoPhase= */ true).txnId();
@@ -44,7 +44,8 @@ class RepairUnderLoadTest extends ScriptedFixture {
     for (int i = 0; i < 10; i++) {
       assertLoadBecomesVisible();
     }
-    assertThat(listVoterHosts()).containsExactlyInAnyOrderElementsOf(voters);
+    assertThat(listVoterHosts())
+        .containsExactlyInAnyOrder(voters.get(1), voters.get(2), replacement);
 
     getServices().context().master().commitPrecommitted(txnId, STEP);
     assertThat(getResult(getServices().context().master().awaitVisible(txnId, STEP))).isTrue();

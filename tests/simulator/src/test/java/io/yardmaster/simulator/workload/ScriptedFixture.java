@@ -14,6 +14,7 @@ import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.Tablet;
@@ -182,7 +183,10 @@ abstract class ScriptedFixture {
   }
 
   Partition getPartition() {
-    return Iterables.getOnlyElement(cluster.getCommittedImage().partitions().values());
+    return Iterables.getOnlyElement(
+        Iterables.filter(
+            cluster.getCommittedImage().partitions().values(),
+            partition -> !PrecommitBackups.isBackup(partition)));
   }
 
   Tablet getTablet() {

@@ -23,7 +23,9 @@ class SilentNodesTest extends ScriptedFixture {
 
   @Override
   Settings createSettings() {
+    // From level 3, backups would restore the copies that the script removes.
     return super.createSettings()
+        .with(MasterSettings.BOOTSTRAP_FEATURE_LEVEL, "2")
         .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, GRACE_PERIOD.toSeconds() + "s");
   }
 
