@@ -99,16 +99,20 @@ public final class PlacementScanner {
 
   /** Placement evens out the nodes by itself while many partitions are being created. */
   private static boolean isGrowingQuickly(MetadataImage previous, MetadataImage image) {
-    return countTablePartitions(image) > countTablePartitions(previous) * (1 + QUICK_GROWTH_PER_SCAN); }
+    return countTablePartitions(image)
+        > countTablePartitions(previous) * (1 + QUICK_GROWTH_PER_SCAN);
+  }
 
-private static int countTablePartitions(MetadataImage image) {
-return image.partitions().size() - image.cluster().getPrecommitBackupsCount();
-}
+  private static int countTablePartitions(MetadataImage image) {
+    return image.partitions().size() - image.cluster().getPrecommitBackupsCount();
+  }
 
-private boolean holdsBackup(long nodeId) {
-MetadataImage image = term.getImage();
-return image.cluster().getPrecommitBackupsList().stream().anyMatch(backup -> image.getPartition(backup.getPartitionId()).layout().hasReplicaOn(nodeId));
-}
+  private boolean holdsBackup(long nodeId) {
+    MetadataImage image = term.getImage();
+    return image.cluster().getPrecommitBackupsList().stream()
+        .anyMatch(
+            backup -> image.getPartition(backup.getPartitionId()).layout().hasReplicaOn(nodeId));
+  }
 
   private ScanResult scanImage(
       MetadataImage image,
@@ -137,7 +141,9 @@ return image.cluster().getPrecommitBackupsList().stream().anyMatch(backup -> ima
 
   private void dropDecommissionedNodes(Long2IntMap replicaCounts) {
     for (StorageNode node : term.getImage().nodes().values()) {
-      if (node.getDecommissioning() && replicaCounts.get(node.getId()) == 0 && !holdsBackup(node.getId())) {
+      if (node.getDecommissioning()
+          && replicaCounts.get(node.getId()) == 0
+          && !holdsBackup(node.getId())) {
         Command.Builder command =
             Command.newBuilder()
                 .setDropNodes(Command.DropNodes.newBuilder().addAddresses(node.getAddress()));

@@ -81,10 +81,16 @@ class LostRowsTest {
   }
 
   private void dropBackup(NodeProbe probe) throws IOException {
-long tabletId = Long.parseLong( client .executeSql("SHOW TABLETS FROM %s.t".formatted(database)) .getFirst() .get("TabletId"));
-if (probe.fetchReplicas().getGetReplicas().getReplicasList().stream().noneMatch(replica -> replica.getTabletId() == tabletId)) {
-return;
-}
+    long tabletId =
+        Long.parseLong(
+            client
+                .executeSql("SHOW TABLETS FROM %s.t".formatted(database))
+                .getFirst()
+                .get("TabletId"));
+    if (probe.fetchReplicas().getGetReplicas().getReplicasList().stream()
+        .noneMatch(replica -> replica.getTabletId() == tabletId)) {
+      return;
+    }
     Request.Builder request = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
     List<ReplicaInfo> backups = new ArrayList<>();
     Polling.requireWithin(
@@ -102,7 +108,7 @@ return;
 
   /** Other tests leave backups on the shared cluster too. Only this one has the table's tablet. */
   private Optional<ReplicaInfo> findBackup(NodeProbe probe, long tabletId) {
-    
+
     try {
       for (ReplicaInfo replica : probe.fetchReplicas().getGetReplicas().getReplicasList()) {
         if (replica.getTableId() != PrecommitBackups.TABLE_ID
