@@ -6,5 +6,5 @@
 - **Fix.** If the only field is text, an empty line is rejected, like a row whose fields are all empty.
 - **Cost.** A file for such a table can no longer have blank lines, unless `max_filter_ratio` allows them.
 - **Test.** `InputFormatTest.rejectsEmptyLineOnlyIfItCouldBeTheTextOfASingleField`.
-- **Remains.** The bytes of an unquoted final CR are those of a CRLF line end, and an empty last row without a terminator has no bytes. Neither can be
-  detected; senders of such values need `enclose` or JSON.
+- **No fix is possible for the rest.** The bytes of an unquoted final CR are those of a CRLF line end, and an empty last row without a terminator has no bytes. Neither can be
+  detected; senders of such values need `enclose` or JSON. `ClientKnownIssuesTest.storesUnquotedFinalCarriageReturn` is the expected failure.

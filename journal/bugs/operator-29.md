@@ -9,3 +9,5 @@
 - **Test.** `RecoveredStateTest` and the long `UnfinishedTableRecoveryTest`. `ManifestRoundTripTest` exports and imports generated catalogs and histories,
   and fails for any field of the image that is neither kept nor listed as omitted.
 - **Remains.** Version 1, which an export writes until a cut-over is final, has no field for the names: a previous coordinator must be able to read it.
+- **A regression, before any release.** The master took a pre-commit's stored name as proof that it knew its sums, so it accepted loads into the sums of a
+  recovered one. It now checks for an adoption first. `LaterChangeRecoveryTest` found it; the case in `RecoveredStateTest` was written with the fix.

@@ -6,4 +6,5 @@
 - **Fix.** `DefinitionOrigin.STORED` skips the later rules for defaults, partition keys and `dynamic_partition.replication_num`. Executable comments in stored text stay comments.
 - **Cost.** None.
 - **Test.** `StoredDefinitionTest`.
-- **Remains.** A load that relies on a default of NaN or Infinity still fails.
+- **Loads.** A load that relied on such a default failed, or stored NULL. `ColumnValues` now accepts a column's own default; see `StoredDefaultTest`.
+  `CREATE TABLE` still refuses these defaults by name, also in the restore of a SQL dump.

@@ -7,5 +7,6 @@
 - **Cost.** Invented names are limited only one by one. They take no password hash.
 - **Test.** `AuthenticatorTest.acceptsCorrectPasswordBesideFailuresOfUnknownUsers` and
   `throttlesSprayingExceptForUsersThatHaveLoggedInFromTheAddress`.
-- **Remains.** More than one wrong password a second for a user still locks out that user at that address. Accepting the right password then would
-  make guessing unlimited.
+- **No fix is possible for the rest.** More than one wrong password a second for a user still locks out that user at that address. Accepting the right password then would
+  make guessing unlimited: a guess and a real login differ only in the password, so any answer that depends on it confirms or refutes the guess.
+  The long `ConcurrencyKnownIssuesTest.acceptsCorrectPasswordBesideFailedLogins` is the expected failure.

@@ -6,5 +6,7 @@
 - **Fix.** The password stays in the page's memory.
 - **Cost.** A reload asks for it again.
 - **Test.** The long `ConsoleRefreshTest.storesNoPasswordInBrowser`.
-- **Remains.** A manifest together with the cluster secret gives the unsalted verifiers that MySQL's challenge-response login needs. Exports and
+- **No fix is possible for the rest.** A manifest together with the cluster secret gives the unsalted verifiers that MySQL's challenge-response login needs. A coordinator
+  has no other input after a restart, so whoever has both can compute what it can; [password-storage.md](../password-storage.md) has the alternative for a single
+  user. `AuthenticatorTest.clusterSecretRevealsNoUnsaltedVerifier` is the expected failure. Exports and
   coordinator disks hold the rows of journaled pre-commits unencrypted, as the nodes' disks hold all rows.

@@ -30,7 +30,7 @@ setQuantifier: 'ALL' | distinct='DISTINCT';
 
 selectItem
   : (qualifiedName '.')? '*' ('EXCEPT' identifierList)?                          #allColumns
-  | expression ('AS'? (identifier | STRING_LITERAL))?                            #singleColumn
+  | expression ('AS'? (identifier | STRING_LITERAL | EMPTY_ALIAS))?              #singleColumn
   ;
 
 groupBy
@@ -181,7 +181,7 @@ unreservedWord
      | '>' | '>=' | '+' | '-' | '*' | '/' | '%' | '^' | '~' | '!' | '&' | '|' | '&&' | '||' | '<<' | '>>'
      | '->' | '->>'
      | STRING_LITERAL | HEX_LITERAL | INTEGER_LITERAL | DECIMAL_LITERAL | DOUBLE_LITERAL
-     | QUOTED_IDENTIFIER | SYSTEM_VARIABLE | MALFORMED_NUMBER | UNTERMINATED_COMMENT | UNEXPECTED_CHARACTER
+     | QUOTED_IDENTIFIER | EMPTY_ALIAS | SYSTEM_VARIABLE | MALFORMED_NUMBER | UNTERMINATED_COMMENT | UNEXPECTED_CHARACTER
      | HEX_NUMBER | BIT_LITERAL | UNTERMINATED_STRING | TEMPORAL_PREFIX | CHARACTER_SET_PREFIX | STRING_PREFIX
      )
   ;

@@ -21,6 +21,9 @@ IDENTIFIER: LETTER (LETTER | [0-9$])*;
 
 QUOTED_IDENTIFIER: '`' ('``' | ~'`')+ '`';
 
+// Dumps give this name to a view's column '' that has no alias.
+EMPTY_ALIAS: '``';
+
 SYSTEM_VARIABLE: '@@' (IDENTIFIER '.')? IDENTIFIER;
 
 // No rule accepts these tokens. Without them, 1st would be read as the number 1 with the alias st,

@@ -1,6 +1,8 @@
 package io.yardmaster.adoption;
 
+import com.google.common.collect.Iterables;
 import io.yardmaster.adoption.check.ExportCheck;
+import io.yardmaster.adoption.manifest.ManifestOrigin;
 import io.yardmaster.adoption.manifest.ManifestReader;
 import io.yardmaster.adoption.manifest.ManifestWriter;
 import io.yardmaster.adoption.tier.Progress;
@@ -10,10 +12,12 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Writes the metadata at one journal index as a manifest. */
 public record Exporter(Progress progress) {
@@ -30,6 +34,9 @@ public record Exporter(Progress progress) {
       throws IOException {
     progress.printStep("Exporting the catalog");
     MetadataImage image = cluster.fetchImage(allowStale);
+    if (allowStale) {
+      checkNotLater(file, image);
+    }
     return writeManifest(
         image,
         (databaseId, previousLabel) -> cluster.fetchLabels(image, databaseId, previousLabel),
@@ -41,8 +48,10 @@ public record Exporter(Progress progress) {
       throws IOException {
     progress.printStep("Reading the journal in %s", dataDirectory);
     try (JournalCopy copy = JournalCopy.readDisk(dataDirectory)) {
+      checkNotLater(file, copy.getImage());
       if (!allowOutdated) {
         copy.checkCurrent(tier);
+        checkSiblingBackups(file, copy.getImage());
       }
       return writeManifest(copy.getImage(), copy::readLabels, file);
     }
@@ -86,18 +95,49 @@ public record Exporter(Progress progress) {
 
   /** After the loss of the journal, a new cluster at the same addresses has another id. */
   private static void checkReplacedBackup(Path file, MetadataImage image) throws IOException {
-    if (Files.notExists(file)) {
-      return;
-    }
     long clusterId = image.cluster().getClusterId();
-    try (ManifestReader reader = new ManifestReader(file)) {
-      long listedId = reader.findClusterId().orElse(clusterId);
-      if (listedId != clusterId) {
-        throw new YardmasterException(
-            ErrorCode.CONFLICT,
-            "%s is the backup of cluster_id=%d, and this cluster has cluster_id=%d. Recover from it, or move it away"
-                .formatted(file, listedId, clusterId));
+    long listedId = readOrigin(file).map(ManifestOrigin::clusterId).orElse(clusterId);
+    if (listedId != clusterId) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "%s is the backup of cluster_id=%d, and this cluster has cluster_id=%d. Recover from it, or move it away"
+              .formatted(file, listedId, clusterId));
+    }
+  }
+
+  /** The nodes hold no trace of later DDL or pre-commits, but a backup beside {@code file} may. */
+  private static void checkSiblingBackups(Path file, MetadataImage image) throws IOException {
+    Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+    if (Files.isDirectory(directory)) {
+      try (DirectoryStream<Path> backups = Files.newDirectoryStream(directory, "*.jsonl")) {
+        for (Path backup : Iterables.filter(backups, Files::isReadable)) {
+          checkNotLater(backup, image);
+        }
       }
+    }
+  }
+
+  private static void checkNotLater(Path backup, MetadataImage image) throws IOException {
+    Optional<ManifestOrigin> later = readOrigin(backup).filter(origin -> origin.isLaterThan(image));
+    if (later.isPresent()) {
+      throw new YardmasterException(
+          ErrorCode.CONFLICT,
+          "%s is later than this coordinator's journal: it has epoch=%d and journal_index=%d, against %d and %d. Recover from it, or export on another coordinator"
+              .formatted(
+                  backup,
+                  later.get().epoch(),
+                  later.get().journalIndex(),
+                  image.epoch(),
+                  image.journalIndex()));
+    }
+  }
+
+  private static Optional<ManifestOrigin> readOrigin(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    try (ManifestReader reader = new ManifestReader(file)) {
+      return reader.findOrigin();
     }
   }
 }

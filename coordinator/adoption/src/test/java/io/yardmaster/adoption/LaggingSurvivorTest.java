@@ -1,6 +1,7 @@
 package io.yardmaster.adoption;
 
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
+import static io.yardmaster.adoption.CutOverFixture.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,41 @@ class LaggingSurvivorTest {
       Files.move(movedDirectory, master.dataDirectory());
       fixture.exportDisk(master, file).requireSuccess();
       assertThat(file).content().contains("last_load");
+    }
+  }
+
+  @Test
+  void refusesAVoterThatEndsBeforeABackup() throws IOException {
+    try (CutOverFixture fixture = new CutOverFixture(TestCluster.builder().setNodeCount(1))) {
+      fixture.adoptTier();
+      List<Member> voters = fixture.cluster.getCoordinators();
+      Member master = fixture.cluster.waitForMaster();
+      Member follower = voters.get((voters.indexOf(master) + 1) % 3);
+      follower.client().executeSql("ALTER SYSTEM FINALIZE CUTOVER");
+      follower
+          .client()
+          .executeSql(
+              "CREATE TABLE freight.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+      fixture.cluster.getProcess(follower).kill();
+      assertStatus(
+          master
+              .client()
+              .sendStreamLoad(
+                  "freight", "scans", Map.of("label", "prepared", "two_phase_commit", "true"), "1"),
+          "Success");
+      Path backupFile = fixture.resolveFile("backup.jsonl");
+      fixture
+          .runCommandWithConfig(master.configFile(), "export --output " + backupFile)
+          .requireSuccess();
+      MemberProcess.killAll(Lists.transform(voters, fixture.cluster::getProcess));
+      Path file = fixture.resolveFile("survivor.jsonl");
+
+      assertRefused(fixture.exportDisk(follower, file), "backup.jsonl is later");
+      assertRefused(
+          fixture.exportDisk(follower, backupFile, "--allow-outdated"), "backup.jsonl is later");
+      assertThat(backupFile).content().contains("prepared");
+      fixture.exportDisk(follower, file, "--allow-outdated").requireSuccess();
+      fixture.exportDisk(master, file).requireSuccess();
     }
   }
 }

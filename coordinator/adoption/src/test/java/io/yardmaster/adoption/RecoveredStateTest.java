@@ -109,6 +109,15 @@ class RecoveredStateTest {
         """
             .formatted(oldDay),
         "INSERT INTO freight.retained VALUES ('%s')".formatted(oldDay.minusDays(1)));
+    executeSql(
+        "CREATE TABLE freight.reverted LIKE freight.scans",
+        "CREATE TABLE freight.reverted_copy LIKE freight.scans");
+    assertStatus(loadRows("reverted", Map.of("label", "reverted"), "1"), "Success");
+    executeSql("ALTER TABLE freight.reverted REPLACE WITH TABLE reverted_copy");
+    executeSql("CREATE TABLE freight.sums LIKE freight.totals");
+    assertStatus(
+        loadRows("sums", Map.of("two_phase_commit", "true"), "1\t" + (Long.MAX_VALUE / 3 * 2)),
+        "Success");
     executeSql("CREATE TABLE freight.reserved LIKE freight.scans");
     assertStatus(loadRows("reserved", Map.of("two_phase_commit", "true"), "1"), "Success");
     executeSql("ALTER TABLE freight.reserved RENAME moved");
@@ -144,6 +153,25 @@ class RecoveredStateTest {
     assertThat(
             loadRows("scans", Map.of("label", "inherited"), "1").path("ExistingJobStatus").asText())
         .isEqualTo("FINISHED");
+  }
+
+  @Test
+  void replacedTableRegainsItsLabelsWhenItsSuccessorIsDropped() {
+    executeSql(
+        "DROP TABLE freight.reverted FORCE",
+        "ALTER TABLE freight.reverted_copy RENAME reverted",
+        "CLEAN LABEL FROM freight");
+
+    assertThat(
+            loadRows("reverted", Map.of("label", "reverted"), "1")
+                .path("ExistingJobStatus")
+                .asText())
+        .isEqualTo("FINISHED");
+  }
+
+  @Test
+  void precommittedSumStillConflictsWithALoadThatWouldWrapIt() {
+    assertStatus(loadRows("sums", Map.of(), "1\t" + (Long.MAX_VALUE / 3 * 2)), "Fail");
   }
 
   @Test

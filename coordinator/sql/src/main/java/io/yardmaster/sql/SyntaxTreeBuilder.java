@@ -169,10 +169,15 @@ public final class SyntaxTreeBuilder {
     SqlParser.SingleColumnContext column = (SqlParser.SingleColumnContext) context;
     return new SelectItem.SingleColumn(
         buildExpression(column.expression()),
-        column.STRING_LITERAL() == null
-            ? decodeAlias(column.identifier())
-            : Syntax.decodeString(column.STRING_LITERAL().getSymbol()),
+        decodeColumnAlias(column),
         Syntax.getSourceText(column.expression()));
+  }
+
+  private static @Nullable String decodeColumnAlias(SqlParser.SingleColumnContext column) {
+    if (column.STRING_LITERAL() != null) {
+      return Syntax.decodeString(column.STRING_LITERAL().getSymbol());
+    }
+    return column.EMPTY_ALIAS() == null ? decodeAlias(column.identifier()) : "";
   }
 
   private static @Nullable String decodeAlias(SqlParser.@Nullable IdentifierContext context) {

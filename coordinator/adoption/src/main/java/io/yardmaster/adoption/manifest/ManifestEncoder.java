@@ -48,7 +48,9 @@ record ManifestEncoder(MetadataImage image) {
                 getFormatVersion(),
                 cluster.getClusterId(),
                 cluster.getNextId(),
-                cluster.getNextTxnId())),
+                cluster.getNextTxnId(),
+                isLatestFormat() ? image.epoch() : 0,
+                isLatestFormat() ? image.journalIndex() : 0)),
         image.nodes().values().stream()
             .map(
                 node ->

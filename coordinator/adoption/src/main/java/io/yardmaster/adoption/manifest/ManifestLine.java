@@ -33,7 +33,8 @@ sealed interface ManifestLine {
   /** Adds temporary partitions, and what feature level 3 stores. */
   int LATEST_FORMAT_VERSION = 3;
 
-  record HeaderLine(int formatVersion, long clusterId, long nextId, long nextTxnId)
+  record HeaderLine(
+      int formatVersion, long clusterId, long nextId, long nextTxnId, long epoch, long journalIndex)
       implements ManifestLine {}
 
   record NodeLine(long id, String address, String rack, boolean decommissioning)
@@ -106,7 +107,13 @@ sealed interface ManifestLine {
 
   record VersionEntry(long id, long version, List<Integer> buckets) {}
 
-  record LabelLine(long databaseId, long tableId, long txnId, String label, boolean possiblyRemoved)
+  record LabelLine(
+      long databaseId,
+      long tableId,
+      long txnId,
+      String label,
+      boolean possiblyRemoved,
+      long replacedTableId)
       implements ManifestLine {}
 
   record EndLine() implements ManifestLine {}

@@ -24,7 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Reads and validates a manifest in one pass: its image, and then its labels, which it streams. */
@@ -56,13 +56,14 @@ public final class ManifestReader implements Closeable {
   }
 
   /** Replaces {@link #readImage}. Returns nothing unless the file starts with a header line. */
-  public OptionalLong findClusterId() throws IOException {
+  public Optional<ManifestOrigin> findOrigin() throws IOException {
     try {
       return lines.hasNextValue() && lines.nextValue() instanceof HeaderLine header
-          ? OptionalLong.of(header.clusterId())
-          : OptionalLong.empty();
+          ? Optional.of(
+              new ManifestOrigin(header.clusterId(), header.epoch(), header.journalIndex()))
+          : Optional.empty();
     } catch (JsonProcessingException | CharacterCodingException _) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
   }
 
@@ -134,6 +135,7 @@ public final class ManifestReader implements Closeable {
         line.txnId() < nextTxnId, "txn_id=%d is not below next_txn_id=%d", line.txnId(), nextTxnId);
     return ExportedLabel.newBuilder()
         .setPossiblyRemoved(line.possiblyRemoved())
+        .setReplacedTableId(line.replacedTableId())
         .setDatabaseId(line.databaseId())
         .setTableId(line.tableId())
         .setTxnId(ManifestFormat.checkId("txn_id", line.txnId()))

@@ -60,7 +60,8 @@ public final class ManifestWriter implements Closeable {
               label.getTableId(),
               label.getTxnId(),
               label.getLabel(),
-              label.getPossiblyRemoved()));
+              label.getPossiblyRemoved(),
+              label.getReplacedTableId()));
     }
   }
 

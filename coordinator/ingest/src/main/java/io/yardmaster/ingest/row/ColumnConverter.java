@@ -62,7 +62,7 @@ record ColumnConverter(ColumnDefinition column, ZoneId timeZone, boolean strict)
     Object source = values.getObject(row);
     // Files spell a missing number, date or document as an empty field.
     if (source == null || source.equals("")) {
-      return null;
+      return ColumnValues.holdsJson(column) ? ColumnValues.filterDefault(source, column) : null;
     }
     Object value = ColumnValues.convertValue(source, values.getType(), column, timeZone);
     if (value == null && (strict || ColumnValues.holdsJson(column))) {

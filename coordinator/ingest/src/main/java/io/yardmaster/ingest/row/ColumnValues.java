@@ -6,6 +6,7 @@ import io.yardmaster.engine.type.Casts;
 import io.yardmaster.engine.type.Dates;
 import io.yardmaster.engine.type.TextCodec;
 import io.yardmaster.engine.type.Types;
+import io.yardmaster.engine.type.Values;
 import io.yardmaster.ingest.format.JsonText;
 import io.yardmaster.metadata.proto.ColumnDefinitionOrBuilder;
 import io.yardmaster.protocol.DataType;
@@ -14,6 +15,7 @@ import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Text must denote a value of the column: only the excess fraction digits of a DECIMAL or a
  * DATETIME are rounded. A computed value is also rounded to an integer, half away from zero, and
- * loses its time of day in a DATE column. NaN and the infinities fit no column.
+ * loses its time of day in a DATE column. NaN, the infinities and invalid JSON fit only a column
+ * that has them as its default, which release 0.1.0 allowed.
  */
 public final class ColumnValues {
   private ColumnValues() {}
@@ -41,7 +44,8 @@ public final class ColumnValues {
     } else if (Types.isString(type) || type.equals(Types.BOOLEAN)) {
       converted = parseText(TextCodec.format(value, sourceType), column);
     } else {
-      converted = castValue(value, sourceType, type);
+      converted =
+          isNonFinite(value) ? filterDefault(value, column) : castValue(value, sourceType, type);
     }
     return converted instanceof LocalDateTime time
         ? roundTime(time, column.getDatetimePrecision())
@@ -51,7 +55,16 @@ public final class ColumnValues {
   /** Parses text that no time zone applies to, as in DDL. Returns null if it does not fit. */
   public static @Nullable Object parseText(String text, ColumnDefinitionOrBuilder column) {
     Object value = TextCodec.parseExact(text, column.getColumn().getType());
-    return isNonFinite(value) || (holdsJson(column) && !JsonText.isValid(text)) ? null : value;
+    return isNonFinite(value) || (holdsJson(column) && !JsonText.isValid(text))
+        ? filterDefault(value, column)
+        : value;
+  }
+
+  /** Returns {@code value} if it is the default of {@code column}, and otherwise null. */
+  static @Nullable Object filterDefault(@Nullable Object value, ColumnDefinitionOrBuilder column) {
+    Object defaultValue =
+        Values.fromLiteral(column.getColumn().getDefaultValue(), column.getColumn().getType());
+    return Objects.equals(value, defaultValue) ? value : null;
   }
 
   public static boolean holdsJson(ColumnDefinitionOrBuilder column) {
@@ -84,9 +97,7 @@ public final class ColumnValues {
   }
 
   private static @Nullable Object castValue(Object value, DataType sourceType, DataType type) {
-    if (isNonFinite(value)) {
-      return null;
-    }
+
     // The engine rounds a DOUBLE's halves to even, which would store 5 / 2 as 2 and 5.0 / 2 as 3.
     return value instanceof Double number && Types.isInteger(type)
         ? Casts.cast(

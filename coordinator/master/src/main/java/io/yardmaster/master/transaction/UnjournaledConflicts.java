@@ -222,12 +222,12 @@ final class UnjournaledConflicts {
   /** Returns whether {@code precommit} may be from level 1, or adopted without its effects. */
   private boolean mayLackEffects(UnfinishedTransaction precommit) {
     TransactionStatus status = precommit.getStatus();
-    // Only level 3 journals the table's name.
-    return precommit.getTableName().isEmpty()
-        && status.getPartitionsList().stream()
+    // Only level 3 journals the table's name, which a manifest keeps.
+    return status.getPartitionsList().stream()
             .noneMatch(write -> write.getDeletesKeys() || write.getKeysReadIndex() > 0)
         && (status.getTxnId() < term.getImage().cluster().getFirstTxnId()
-            || status.getJournalIndex() <= term.getMaxLevelOneIndex());
+            || (precommit.getTableName().isEmpty()
+                && status.getJournalIndex() <= term.getMaxLevelOneIndex()));
   }
 
   /** Returns whether replay would accept a deletion of stored sums that a pre-commit needs. */

@@ -132,8 +132,14 @@ public record History(VersionedStore store, MetadataImage image) {
 
   /** Returns whether {@code release} exempts {@code label} because of its table. */
   public boolean keepsLabel(LabelRelease release, LabelStatus label) {
+    return keepsLabelOfTable(release, label, label.getTableId())
+        || (label.getReplacedTableId() != 0
+            && keepsLabelOfTable(release, label, label.getReplacedTableId()));
+  }
+
+  private boolean keepsLabelOfTable(LabelRelease release, LabelStatus label, long tableId) {
     LongPredicate isKept = id -> Collections.binarySearch(release.getKeptTableIdsList(), id) >= 0;
-    long tableId = label.getTableId();
+
     return isKept.test(tableId)
         || isKept.test(getOriginalTableId(tableId))
         || (image.supports(Feature.LABEL_LINEAGES)
@@ -186,7 +192,9 @@ public record History(VersionedStore store, MetadataImage image) {
       LabelStatus.Builder status =
           LabelStatus.newBuilder().setLabel(label.getLabel()).setTxnId(label.getTxnId());
       if (image.supports(Feature.MANIFEST_VERSION_3)) {
-        status.setPossiblyRemoved(label.getPossiblyRemoved());
+        status
+            .setPossiblyRemoved(label.getPossiblyRemoved())
+            .setReplacedTableId(label.getReplacedTableId());
       }
       if (label.getCommitted()) {
         status.setState(TransactionState.COMMITTED).setTableId(label.getTableId());
@@ -201,6 +209,8 @@ public record History(VersionedStore store, MetadataImage image) {
               .setState(TransactionState.COMMITTED)
               .setDatabaseId(label.getDatabaseId())
               .setTableId(label.getTableId())
+              .setReplacedTableId(
+                  image.supports(Feature.MANIFEST_VERSION_3) ? label.getReplacedTableId() : 0)
               .setFirstLabel(label.getLabel())
               .setTimeMillis(timeMillis)
               .build());

@@ -61,6 +61,7 @@ public final class LoadLocator {
   public boolean isRemoved(TransactionStatus load) {
     return load.getTableId() != History.UNKNOWN_TABLE_ID
         && findTable(load.getTableId(), load.getJournalIndex())
+            .or(() -> findReplacedTable(load.getReplacedTableId()))
             .map(table -> getPresence(load, table) == LoadPresence.REMOVED)
             .orElse(true);
   }
@@ -68,7 +69,7 @@ public final class LoadLocator {
   /** A manifest has no lineages, so it assigns each label to the table that answers for it. */
   long getExportedTableId(LabelStatus label) {
     long tableId = label.getTableId();
-    if (label.getState() != TransactionState.VISIBLE && catalog.findTable(tableId).isPresent()) {
+    if (label.getState() != TransactionState.VISIBLE && catalog.tables().containsKey(tableId)) {
       return tableId;
     }
     // Reading the transaction is a random access, and matters only if the lineage has changed.
@@ -76,7 +77,15 @@ public final class LoadLocator {
         getLineages(tableId).isEmpty()
             ? 0
             : history.getTransaction(label.getTxnId()).getJournalIndex();
-    return findTable(tableId, loadIndex).map(Table::id).orElse(tableId);
+    return findTable(tableId, loadIndex)
+        .or(() -> findReplacedTable(label.getReplacedTableId()))
+        .map(Table::id)
+        .orElse(tableId);
+  }
+
+  /** The table that received an imported load answers for it again once its successor is gone. */
+  private Optional<Table> findReplacedTable(long replacedTableId) {
+    return replacedTableId == 0 ? Optional.empty() : findTable(replacedTableId, /* loadIndex= */ 0);
   }
 
   /** Returns the lineages that a load into {@code tableId} at {@code loadIndex} belongs to. */
@@ -85,6 +94,14 @@ public final class LoadLocator {
   }
 
   LoadPresence getPresence(TransactionStatus load, Table table) {
+    LoadPresence presence = getPresenceByLineage(load, table);
+    return presence == LoadPresence.OTHER_TABLE && load.getReplacedTableId() != 0
+        ? getPresenceByLineage(
+            load.toBuilder().setTableId(load.getReplacedTableId()).build(), table)
+        : presence;
+  }
+
+  private LoadPresence getPresenceByLineage(TransactionStatus load, Table table) {
     long loadIndex = load.getJournalIndex();
     long replaceIndex = table.events().getReplaceIndex();
     if (load.getTableId() == History.UNKNOWN_TABLE_ID) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthenticatorTest {
   private static final InetAddress LOCAL = InetAddress.getLoopbackAddress();
@@ -65,6 +66,18 @@ class AuthenticatorTest {
     assertThat(canLogIn("loader", "secret", LOCAL)).isTrue();
     nanos.addAndGet(Duration.ofSeconds(1).toNanos());
     assertThat(canLogIn("loader", "secret", REMOTE)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RD4: stored credentials and the cluster secret together give unsalted verifiers",
+      withExceptions = AssertionError.class)
+  void clusterSecretRevealsNoUnsaltedVerifier() {
+    storeUser("%", codec);
+
+    assertThat(
+            new CredentialCodec("cluster secret").decodeVerifiers(getLoader().getCredentialsMap()))
+        .isEmpty();
   }
 
   @Test

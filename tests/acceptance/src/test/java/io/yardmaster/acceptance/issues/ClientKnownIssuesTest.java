@@ -17,6 +17,16 @@ class ClientKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "CLIENTS-27: an unquoted CR at the end of a row is read as part of a CRLF",
+      withExceptions = KnownIssueError.class)
+  void storesUnquotedFinalCarriageReturn() {
+    database.sendLoad("t", "1,a\r\n");
+
+    assertOnlyRows("SELECT length(v) FROM t", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "RE8: LOCK TABLES ... READ LOCAL, which dumps send, stops no load",
       withExceptions = KnownIssueError.class)
   void keepsRowsOfLockedTable() throws SQLException {

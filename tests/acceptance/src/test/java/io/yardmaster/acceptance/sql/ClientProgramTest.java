@@ -68,6 +68,7 @@ class ClientProgramTest {
         INSERT INTO t VALUES (1, '/*! a */'), (2, '*/');
         CREATE VIEW second AS SELECT id, note FROM t WHERE note <> '*/';
         CREATE VIEW first (text) AS SELECT note FROM second;
+        CREATE VIEW padded AS SELECT id, '' FROM t;
         """);
 
     assertThat(queryRestoredDump(client, "SELECT * FROM first")).isEqualTo("text\n/*! a */\n");
