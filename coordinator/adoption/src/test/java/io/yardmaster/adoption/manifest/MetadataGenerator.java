@@ -316,7 +316,8 @@ final class MetadataGenerator {
                             .addPartitions(
                                 entry.definition().toBuilder()
                                     .setName("fix")
-                                    .setStaging(Staging.newBuilder().putBaseVersions(entry.id(), 2)))));
+                                    .setStaging(
+                                        Staging.newBuilder().putBaseVersions(entry.id(), 2)))));
   }
 
   private void commitLoad(Table table) {
