@@ -7,12 +7,14 @@ import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Database;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.LoadLocator;
 import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps a taken label from being reported as loaded into a table that lacks its rows (S7). */
@@ -44,7 +46,12 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
       presence = LoadPresence.POSSIBLY_REMOVED;
     }
     return switch (presence) {
-      case PRESENT -> result;
+      case PRESENT ->
+          isInOtherTemporaryPartition(earlier)
+              ? addNotice(
+                  result,
+                  "Its rows are in temporary partitions until REPLACE PARTITION installs those, and this request loaded nothing")
+              : result;
       case POSSIBLY_REMOVED ->
           addNotice(
               result,
@@ -73,6 +80,22 @@ record DuplicateLabelCheck(TransactionContext context, LoadRequest request) {
                       result.state(),
                       describeRemedy(result, catalog)));
     };
+  }
+
+  private boolean isInOtherTemporaryPartition(TransactionStatus load) {
+    Map<Long, Partition> partitions = context.getImage().partitions();
+    return load.getPartitionsList().stream()
+        .map(write -> partitions.get(write.getPartitionId()))
+        .anyMatch(
+            partition ->
+                partition != null
+                    && partition.definition().hasStaging()
+                    && request
+                        .table()
+                        .partitions()
+                        .findByName(partition.definition().getName())
+                        .filter(entry -> entry.id() == partition.id())
+                        .isEmpty());
   }
 
   private String describeTable(Table table) {

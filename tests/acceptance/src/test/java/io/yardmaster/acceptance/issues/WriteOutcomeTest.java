@@ -159,4 +159,23 @@ class WriteOutcomeTest {
           .containsExactlyInAnyOrder("1|7|1", "1|8000000000000000001|0");
     }
   }
+
+  @Test
+  void retryLearnsThatItsRowsAreInTemporaryPartition() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE TABLE scans (k INT) PARTITION BY RANGE(k) (PARTITION p1 VALUES LESS THAN (10))"
+                + ONE_BUCKET,
+            "ALTER TABLE scans ADD TEMPORARY PARTITION fix VALUES LESS THAN (10)");
+    database.loadRows("scans", "1", "label:batch", "temporary_partitions:fix");
+
+    assertThat(database.sendLoad("scans", "1", "label:batch").path("Message").asText())
+        .contains("temporary partitions");
+    assertThat(
+            database
+                .sendLoad("scans", "1", "label:batch", "temporary_partitions:fix")
+                .path("Message")
+                .asText())
+        .doesNotContain("temporary partitions");
+  }
 }
