@@ -71,8 +71,10 @@ class ManifestRoundTripTest {
           "PartitionEntry.size_bytes",
           "PartitionEntry.sum_bound",
           "UnfinishedTransaction.staged",
-// The manifest has only the id of a backup, and an adoption builds the rest from the nodes.
-"ClusterState.precommit_backups", "ImageEntry.precommit_backup",
+          // The manifest has only the id of a backup, and an adoption builds the rest from the
+          // nodes.
+          "ClusterState.precommit_backups",
+          "ImageEntry.precommit_backup",
           // An adoption assumes the worst case.
           "PartitionWrite.sum_bound",
           "PartitionWrite.deletes_keys",
