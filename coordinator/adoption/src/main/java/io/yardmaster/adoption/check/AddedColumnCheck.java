@@ -1,7 +1,10 @@
 package io.yardmaster.adoption.check;
 
+import com.google.common.collect.Sets;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.tier.StorageTier;
+import io.yardmaster.common.Epochs;
+import io.yardmaster.common.IdRanges;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.metadata.Table;
@@ -11,9 +14,11 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.protocol.Expression;
 import io.yardmaster.protocol.KeyModel;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +33,8 @@ record AddedColumnCheck(StorageTier tier) {
   /** Ids are consecutive, but a column may have been dropped before any load wrote it. */
   private static final int PROBED_ID_COUNT = 32;
 
+  private static final int PROBED_GENERATION_COUNT = 16;
+  private static final int PROBED_IDS_PER_GENERATION = 4;
   private static final DataType PROBE_TYPE = Types.createDecimal(17, 17);
   private static final Pattern TYPE_MISMATCH =
       Pattern.compile("column_id=(\\d+) has type=.*, expected (.+) and (\\w+)");
@@ -40,19 +47,29 @@ record AddedColumnCheck(StorageTier tier) {
 
   private static List<Finding> checkTablets(ReplicaScanner scanner) {
     Table table = scanner.getTable();
-    int firstId = table.definition().getNextColumnId();
-    SortedMap<Integer, Finding> findingsByColumnId = new TreeMap<>();
+    int nextId = table.definition().getNextColumnId();
+    Set<Integer> probedIds = new TreeSet<>();
+    addIds(probedIds, nextId, PROBED_ID_COUNT);
+    // After any recovery, a table's next column has the first id of that recovery's range.
+    long fenceGeneration =
+        Epochs.getGeneration(scanner.tablets().getFirst().replica().node().info().getEpoch());
+    for (long generation = Math.max(1, fenceGeneration - PROBED_GENERATION_COUNT);
+        generation <= fenceGeneration;
+        generation++) {
+      addIds(
+          probedIds,
+          Math.toIntExact(IdRanges.COLUMN.advanceToRange(generation * Epochs.FENCE_STEP, nextId)),
+          PROBED_IDS_PER_GENERATION);
+    }
+    Map<Integer, Finding> findingsByColumnId = new TreeMap<>();
     while (true) {
-      int lastId =
-          PROBED_ID_COUNT + (findingsByColumnId.isEmpty() ? firstId : findingsByColumnId.lastKey());
       Optional<MatchResult> mismatch =
-          findMismatch(
-              scanner,
-              IntStream.range(firstId, lastId).filter(id -> !findingsByColumnId.containsKey(id)));
+          findMismatch(scanner, Sets.difference(probedIds, findingsByColumnId.keySet()));
       if (mismatch.isEmpty()) {
         return List.copyOf(findingsByColumnId.values());
       }
       int columnId = Integer.parseInt(mismatch.get().group(1));
+      addIds(probedIds, columnId, PROBED_ID_COUNT);
       findingsByColumnId.put(
           columnId,
           Kind.UNKNOWN_COLUMN.createFinding(
@@ -65,15 +82,20 @@ record AddedColumnCheck(StorageTier tier) {
     }
   }
 
+  private static void addIds(Set<Integer> ids, int firstId, int count) {
+    IntStream.range(firstId, firstId + count).forEach(ids::add);
+  }
+
   /** Returns the node's description of one of {@code columnIds} that it stores. */
-  private static Optional<MatchResult> findMismatch(ReplicaScanner scanner, IntStream columnIds) {
+  private static Optional<MatchResult> findMismatch(
+      ReplicaScanner scanner, Set<Integer> columnIds) {
     Aggregation aggregation =
         scanner.getTable().definition().getKeyModel() == KeyModel.AGGREGATE
             ? Aggregation.REPLACE
             : Aggregation.NO_AGGREGATION;
     List<Column> columns =
-        columnIds
-            .mapToObj(
+        columnIds.stream()
+            .map(
                 id ->
                     Column.newBuilder()
                         .setColumnId(id)

@@ -1,0 +1,47 @@
+package io.yardmaster.adoption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("long")
+class SkippedColumnIdRecoveryTest {
+  @Test
+  void reportsALaterColumnWhoseIdFollowsAnEarlierRecovery() throws IOException {
+    try (CutOverFixture fixture =
+        new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(1))) {
+      fixture.adoptTier();
+      fixture
+          .getClient()
+          .executeSql(
+              "CREATE TABLE freight.scans (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+      Path file = fixture.resolveFile("backup.jsonl");
+      fixture.runCommand("export --output " + file).requireSuccess();
+      fixture.testCluster.replaceCoordinators();
+      fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
+      fixture.runCommand("adopt run --recover --manifest " + file).requireSuccess();
+      fixture.getClient().executeSql("ALTER TABLE freight.scans ADD COLUMN weight BIGINT");
+      Polling.requireWithin(
+          CutOverFixture.TIMEOUT,
+          "a load",
+          () ->
+              fixture
+                  .getClient()
+                  .sendStreamLoad("freight", "scans", Map.of(), "1\t7")
+                  .path("Status")
+                  .asText()
+                  .equals("Success"));
+      fixture.testCluster.replaceCoordinators();
+      fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
+
+      assertThat(fixture.runCommand("adopt check --recover --manifest " + file).output())
+          .containsPattern("RISK UNKNOWN_COLUMN.*column_id=\\d+0000 ");
+    }
+  }
+}
