@@ -9,8 +9,9 @@
   Moves and decommissioning therefore no longer wait for a second phase, which was part of RC5.
 - **Cost.** A staged two-phase load writes about 2.3 times the bytes, since the backup is in Base64. The nodes of its first tablet hold the whole
   backup. Its first phase waits for four more journal records, and for the backup's creation, write and publish. Other loads are unaffected.
-  Snapshots and manifests of version 3 have a new field.
+  These figures follow from the design; the latency was not measured. Snapshots and manifests of version 3 have a new field.
 - **Test.** `PrecommitRepairTest` on real nodes, whose first case was the expected failure before. `PrecommitBackupTest`,
   `JournaledPrecommitExportTest.recoveryKeepsBackupOfStagedPrecommit`, and the simulator's runs that replace every disk.
+  With backups disabled, five of the six cases of `PrecommitBackupTest` and 2 of 20 seeds failed. The recovery test was not seen failing.
 - **Remains.** A load that began below level 3 has no backup, and no call reads its staged rows. Nor has one before a final cut-over, because the
   previous coordinator could not take the hidden tablets back. A recovery frees the label of a pre-commit that lacks all copies of a tablet, even if its backup exists.

@@ -109,6 +109,9 @@ public enum Feature {
   /** A staged pre-commit has a published copy of its writes; see {@link PrecommitBackups}. */
   PRECOMMIT_BACKUPS(3),
 
+  /** The history has the replicas that are quarantined only because they were corrupt. */
+  QUARANTINE_CAUSES(3),
+
   /** A pre-commit stores the names under which its load resolved the table. */
   PRECOMMIT_TABLE_NAMES(3),
 

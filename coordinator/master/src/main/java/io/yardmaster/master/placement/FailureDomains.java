@@ -2,6 +2,8 @@ package io.yardmaster.master.placement;
 
 import io.yardmaster.metadata.proto.StorageNode;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Measures how much of a tablet one host or rack failure would take. */
 public final class FailureDomains {
@@ -25,6 +27,22 @@ public final class FailureDomains {
       }
     }
     return penalty;
+  }
+
+  /**
+   * Returns whether {@code subset} has as many hosts and racks as a tablet can use in {@code
+   * nodes}.
+   */
+  static boolean preservesDomains(
+      List<StorageNode> subset, List<StorageNode> nodes, int replicationFactor) {
+    // A node without a rack shares none.
+    return Stream.<Function<StorageNode, Object>>of(
+            node -> node.getAddress().substring(0, node.getAddress().lastIndexOf(':') + 1),
+            node -> node.getRack().isEmpty() ? node : node.getRack())
+        .allMatch(
+            getDomain ->
+                subset.stream().map(getDomain).distinct().limit(replicationFactor).count()
+                    == nodes.stream().map(getDomain).distinct().limit(replicationFactor).count());
   }
 
   private static boolean isSameHost(String address, String otherAddress) {

@@ -103,7 +103,8 @@ public final class ReplicaPlacer {
         listCandidates(false).stream()
             .filter(node -> hasRoomForMove(node.getId(), fillPercent))
             .toList();
-    if (candidates.size() < replicationFactor) {
+    if (candidates.size() < replicationFactor
+        || !FailureDomains.preservesDomains(candidates, listCandidates(false), replicationFactor)) {
       candidates = listCandidates(false);
     }
     if (candidates.size() < replicationFactor) {

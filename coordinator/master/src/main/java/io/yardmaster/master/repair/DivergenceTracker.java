@@ -29,7 +29,7 @@ final class DivergenceTracker {
 
   private final Set<Long> journaledReplicaIds = new HashSet<>();
 
-  /** The journal does not tell these from replicas that are quarantined for foreign rows. */
+  /** Below level 3, the journal does not tell these from replicas quarantined for foreign rows. */
   private final Set<Long> corruptReplicaIds = new HashSet<>();
 
   DivergenceTracker(Term term) {
@@ -72,7 +72,8 @@ final class DivergenceTracker {
   }
 
   boolean wasQuarantinedAsCorrupt(Replica replica) {
-    return corruptReplicaIds.contains(replica.id());
+    return corruptReplicaIds.contains(replica.id())
+        || term.getHistory().wasQuarantinedAsCorrupt(replica.id());
   }
 
   boolean hasDivergedReplica(long partitionId) {

@@ -458,6 +458,13 @@ record RepairPlanner(
                       : new Remove(replica));
     }
     Optional<StorageNode> newNode = needsReplica ? chooseNode() : Optional.empty();
+    if (newNode.isEmpty() && voters.size() > replicationFactor && isEmptyTablet()) {
+      // The voters cannot grow to a live majority. A gone one has no rows, and only raises it.
+      Optional<Replica> gone = voters.stream().filter(this::isGone).findFirst();
+      if (gone.isPresent()) {
+        return gone.map(Demote::new);
+      }
+    }
     // A quarantined replica goes once it is replaced, or when only its node can take the new one.
     return newNode.isPresent()
         ? Optional.of(new Add(newNode.get().getId()))

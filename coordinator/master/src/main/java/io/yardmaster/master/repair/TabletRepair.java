@@ -359,7 +359,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
       case Quarantine(Replica replica, String reason) ->
           proposeChange(
               planner,
-              change.setQuarantineReplicaId(replica.id()),
+              change
+                  .setQuarantineReplicaId(replica.id())
+                  .setIsCorrupt(
+                      observation.isCorrupt(replica)
+                          && term.getImage().supports(Feature.QUARANTINE_CAUSES)),
               () -> {
                 context
                     .divergence()

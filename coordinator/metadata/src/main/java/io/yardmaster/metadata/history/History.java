@@ -3,6 +3,7 @@ package io.yardmaster.metadata.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
@@ -43,6 +44,7 @@ public record History(VersionedStore store, MetadataImage image) {
   private static final byte TRANSACTION_KEY = 'T';
   private static final byte COMMAND_KEY = 'C';
   private static final byte RETIRED_REPLICA_KEY = 'R';
+  private static final byte CORRUPT_REPLICA_KEY = 'Q';
   private static final byte IMAGE_CHUNK_KEY = 'I';
 
   /** Returns the state of a transaction, which is {@code UNKNOWN} before its outcome. */
@@ -252,6 +254,18 @@ public record History(VersionedStore store, MetadataImage image) {
     if (isAdopted(replicaId)) {
       store.put(createKey(RETIRED_REPLICA_KEY, replicaId), Outcome.getDefaultInstance());
     }
+  }
+
+  /** Returns whether corruption was the only cause of the replica's latest quarantine. */
+  public boolean wasQuarantinedAsCorrupt(long replicaId) {
+    return store
+        .find(createKey(CORRUPT_REPLICA_KEY, replicaId), BoolValue.parser())
+        .filter(BoolValue::getValue)
+        .isPresent();
+  }
+
+  public void putQuarantineCause(long replicaId, boolean isCorrupt) {
+    store.put(createKey(CORRUPT_REPLICA_KEY, replicaId), BoolValue.of(isCorrupt));
   }
 
   /** Stores a part of the image of an import, until its last step. */

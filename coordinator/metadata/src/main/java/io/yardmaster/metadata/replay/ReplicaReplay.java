@@ -56,8 +56,7 @@ final class ReplicaReplay {
               tablet.withReplica(
                   getReplica(change.getDemoteReplicaId()).withState(ReplicaState.CATCHING_UP));
           case QUARANTINE_REPLICA_ID ->
-              tablet.withReplica(
-                  getReplica(change.getQuarantineReplicaId()).withState(ReplicaState.QUARANTINED));
+              quarantineReplica(getReplica(change.getQuarantineReplicaId()));
           case REMOVE_REPLICA_ID -> removeReplica(tablet, getReplica(change.getRemoveReplicaId()));
           case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(change, "journal record");
         };
@@ -78,6 +77,14 @@ final class ReplicaReplay {
         "tabletId=%d already has a replica that is catching up",
         tablet.id());
     return tablet.withReplica(new Replica(delta.allocateIds(1), nodeId, ReplicaState.CATCHING_UP));
+  }
+
+  private Tablet quarantineReplica(Replica replica) {
+    if (delta.toImage().supports(Feature.QUARANTINE_CAUSES)) {
+      boolean isOnlyCorrupt = change.getIsCorrupt() && replica.state() != ReplicaState.QUARANTINED;
+      delta.writeHistory(history -> history.putQuarantineCause(replica.id(), isOnlyCorrupt));
+    }
+    return tablet.withReplica(replica.withState(ReplicaState.QUARANTINED));
   }
 
   private Tablet promoteReplica(Replica replica) {

@@ -74,7 +74,11 @@ public final class NodeModel {
   }
 
   public void setDiskFull(boolean full) {
-    info.setDiskAvailableBytes(full ? 0 : DISK_BYTES);
+    setDiskUsagePercent(full ? 100 : 0);
+  }
+
+  public void setDiskUsagePercent(int percent) {
+    info.setDiskAvailableBytes(DISK_BYTES * (100 - percent) / 100);
   }
 
   NodeInfoOrBuilder getInfo() {

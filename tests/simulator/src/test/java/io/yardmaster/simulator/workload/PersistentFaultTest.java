@@ -212,6 +212,39 @@ class PersistentFaultTest extends ScriptedFixture {
     assertLoadBecomesVisible();
   }
 
+  @Test
+  void placesReplicaInRackWhoseDiskIsJustBelowWatermark() {
+    List<NodeHost> nodes = new ArrayList<>();
+    for (String rack : List.of("a", "a", "b", "c")) {
+      String address = cluster.startNewNode();
+      nodes.add(cluster.getNode(address));
+      executeCommand(
+          Command.newBuilder()
+              .setAddNodes(Command.AddNodes.newBuilder().addAddresses(address).setRack(rack)));
+    }
+    nodes
+        .getLast()
+        .getModel()
+        .setDiskUsagePercent(createSettings().get(MasterSettings.DISK_HIGH_WATERMARK_PERCENT) - 2);
+    scheduler.runFor(SETTLE_TIME);
+
+    createTableOnExistingNodes(3, /* bucketCount= */ 1);
+
+    assertThat(listVoterHosts()).contains(nodes.get(2), nodes.getLast());
+  }
+
+  @Test
+  void recreatesEmptyTabletOnMajorityOfItsReplicationFactor() {
+    createTable(3, /* bucketCount= */ 1);
+    List<NodeHost> survivors = List.of(addNode(), addNode());
+
+    voters.forEach(cluster::destroyNode);
+    scheduler.runFor(GRACE_PERIOD.plus(REPAIR_TIMEOUT));
+
+    assertThat(listVoterHosts()).hasSize(3).containsAll(survivors);
+    assertLoadBecomesVisible();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsReplicasOfDeadNodesThatHoldTheOnlyRows(boolean twoPhase) {
@@ -238,8 +271,9 @@ class PersistentFaultTest extends ScriptedFixture {
     restoreFirstVoter(replicationFactor);
   }
 
-  @Test
-  void readsRestoredDiskOfQuarantinedReplica() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsRestoredDiskOfQuarantinedReplica(boolean restartsCoordinators) {
     createLoadedTable(2);
     NodeHost spare = addNode();
     spare.setCloneDelay(Duration.ofHours(1));
@@ -247,6 +281,9 @@ class PersistentFaultTest extends ScriptedFixture {
     corruptReplicas(voters.getFirst());
     scheduler.runFor(GRACE_PERIOD);
     assertThat(listVoterHosts()).containsExactly(voters.getLast());
+    if (restartsCoordinators) {
+      restartCoordinators();
+    }
     voters.getLast().wipeDisk();
     voters.getLast().startIfDead();
     spare.getProcess().kill();

@@ -67,6 +67,10 @@ abstract class ScriptedFixture {
   /** Adds {@code replicationFactor} nodes, and a table with one partition on them. */
   void createTable(int replicationFactor, int bucketCount) {
     voters = Stream.generate(this::addNode).limit(replicationFactor).toList();
+    createTableOnExistingNodes(replicationFactor, bucketCount);
+  }
+
+  void createTableOnExistingNodes(int replicationFactor, int bucketCount) {
     executeCommand(
         Command.newBuilder()
             .setCreateDatabase(Command.CreateDatabase.newBuilder().setName(Tables.DATABASE)));
