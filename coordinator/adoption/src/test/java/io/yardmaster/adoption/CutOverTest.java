@@ -1,4 +1,6 @@
 package io.yardmaster.adoption;
+import io.yardmaster.protocol.ReplicaInfo;
+import java.util.Collections;
 
 import static io.yardmaster.adoption.CutOverFixture.TIMEOUT;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
@@ -316,11 +318,14 @@ class CutOverTest {
     legacy.commitTransaction(late);
     legacy.publishVersions(late, late.partitions(), tier.isDownNode);
 
-    coordinator.resume();
+    List<Long> divergedIds = listParcelReplicasOfDownNode();
+assertThat(divergedIds).isNotEmpty();
 
-    Polling.requireWithin(
-        TIMEOUT,
-        "all replicas to vote",
+coordinator.resume();
+
+// All replicas also vote before the master has checked the node.
+Polling.requireWithin(TIMEOUT, "the diverged replicas to be dropped", () -> Collections.disjoint(divergedIds, listParcelReplicasOfDownNode()));
+Polling.requireWithin( TIMEOUT, "all replicas to vote",
         () -> !exportManifest("repair.jsonl").contains("\"state\""));
     fixture.verifyRepair();
     tier.verifyRows();
@@ -424,4 +429,7 @@ class CutOverTest {
     ObjectNode table = editor.getLine("table", 0);
     table.put("ddl", table.get("ddl").asText().replace(target, replacement));
   }
+
+private List<Long> listParcelReplicasOfDownNode() {
+return fixture.fetchReplicas(LegacyTier.DOWN_NODE_INDEX).getGetReplicas().getReplicasList().stream().filter(replica -> replica.getTableId() == tier.parcels.id()).map(ReplicaInfo::getReplicaId).toList(); }
 }
