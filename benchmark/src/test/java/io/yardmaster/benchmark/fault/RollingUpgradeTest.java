@@ -1,4 +1,6 @@
 package io.yardmaster.benchmark.fault;
+import java.util.HashSet;
+import java.util.Set;
 
 import static io.yardmaster.benchmark.fault.LoadedCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -44,7 +46,7 @@ class RollingUpgradeTest {
 
   private LoadedCluster loaded;
   private LocalCluster cluster;
-  private int tableCount;
+  private int tableCount; private final Set<Member> upgradedVoters = new HashSet<>();
 
   @BeforeEach
   void startPreviousRelease() {
@@ -86,13 +88,13 @@ class RollingUpgradeTest {
     client.executeSql("ALTER TABLE " + table + " DROP PARTITION high");
     long transactionId = table.preCommitLoad(client, "prepared", 2);
 
-    voters.subList(0, 2).forEach(voter -> restartVoter(voter, cluster::startMember));
+    voters.subList(0, 2).forEach(voter -> restartVoter(voter, this::startWithCurrentRelease));
     assertThatThrownBy(() -> client.executeSql(RAISE_LEVEL))
         .hasStackTraceContaining("supports only level 1");
     runStatementsUnderEachMaster();
     restartVoter(voters.get(1), this::startWithPreviousRelease);
     runStatementsUnderEachMaster();
-    voters.subList(1, 3).forEach(voter -> restartVoter(voter, cluster::startMember));
+    voters.subList(1, 3).forEach(voter -> restartVoter(voter, this::startWithCurrentRelease));
     assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("1");
     client.executeSql(RAISE_LEVEL);
     assertThat(selectFrontendColumn("FeatureLevel")).containsOnly("3");
@@ -128,11 +130,11 @@ class RollingUpgradeTest {
       master
           .client()
           .executeSql("ALTER SYSTEM TRANSFER MASTER TO '%s'".formatted(master.address()));
-      loaded.getClients().forEach(this::runStatements);
+      loaded.getClients().forEach(client -> runStatements(client, upgradedVoters.contains(master)));
     }
   }
 
-  private void runStatements(CoordinatorClient client) {
+  private void runStatements(CoordinatorClient client, boolean isMasterUpgraded) {
     ProbeTable table = ProbeTable.create(client, "mixed" + tableCount++);
     client.executeSql("TRUNCATE TABLE " + table);
     long transactionId = table.preCommitLoad(client, table.name(), 1, ProbeTable.HIGH_ID);
@@ -148,7 +150,10 @@ class RollingUpgradeTest {
         .allSatisfy(reader -> assertThat(table.selectIds(reader)).containsExactly(2L));
     assertEqualOnAllCoordinators("SHOW PARTITIONS FROM " + table);
     table.preCommitLoad(client, table.name() + "-dropped", 3);
-    client.executeSql("DROP TABLE " + table);
+    if (isMasterUpgraded) {
+assertThatThrownBy(() -> client.executeSql("DROP TABLE " + table)).hasStackTraceContaining("pre-commit");
+client.executeSql("DROP TABLE " + table + " FORCE");
+} else { client.executeSql("DROP TABLE " + table); }
     assertEqualOnAllCoordinators("SHOW CATALOG RECYCLE BIN");
   }
 
@@ -164,7 +169,7 @@ class RollingUpgradeTest {
     Polling.requireWithin(
         TIMEOUT, voter + " to exit", () -> !cluster.getProcess(voter).isRunning());
     assertThat(voter.logFile()).content(UTF_8).contains("formatVersion=3");
-    restartVoter(voter, cluster::startMember);
+    restartVoter(voter, this::startWithCurrentRelease);
   }
 
   private void assertPreviousReleaseCannotJoin(CoordinatorClient client) {
@@ -193,7 +198,9 @@ class RollingUpgradeTest {
     MemberProcess.terminateAll(List.of(cluster.getProcess(voter)));
   }
 
-  private void startWithPreviousRelease(Member voter) {
+  private void startWithCurrentRelease(Member voter) { upgradedVoters.add(voter); cluster.startMember(voter); }
+
+private void startWithPreviousRelease(Member voter) { upgradedVoters.remove(voter);
     cluster.startMember(voter, Map.of("CLASSPATH", PREVIOUS_CLASS_PATH));
   }
 
