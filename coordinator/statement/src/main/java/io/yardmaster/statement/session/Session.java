@@ -37,7 +37,6 @@ public final class Session {
   private TransactionMode transactionMode = TransactionMode.NONE;
   private boolean expectsMysqlDatabase;
   private boolean assumesWriteLock;
-  private @Nullable OptimisticReadLock readLock;
 
   /** {@code disconnectAction} closes the client's connection, from any thread. */
   public Session(
@@ -164,14 +163,6 @@ public final class Session {
 
   boolean assumesWriteLock() {
     return assumesWriteLock;
-  }
-
-  @Nullable OptimisticReadLock getReadLock() {
-    return readLock;
-  }
-
-  void setReadLock(@Nullable OptimisticReadLock lock) {
-    readLock = lock;
   }
 
   void setAssumesWriteLock(boolean isAssumed) {

@@ -14,19 +14,12 @@ import java.util.List;
 public final class TableLocks {
   private TableLocks() {}
 
-  /** Throws if the result of a read could differ from one under real locks. */
+  /** Throws if the client believes that no other session can change what it reads. */
   public static void checkRead(StatementContext context, TableName name) {
     if (context.getSession().assumesWriteLock()) {
       throw createError(
           ErrorCode.NOT_SUPPORTED,
           "Reading table '%s' after LOCK TABLES ... WRITE is not supported, since other sessions can still write; send UNLOCK TABLES",
-          name);
-    }
-    OptimisticReadLock readLock = context.getSession().getReadLock();
-    if (readLock != null && !readLock.tryRead(context.getImage(), name)) {
-      throw createError(
-          ErrorCode.CONFLICT,
-          "Table '%s' has changed since LOCK TABLES, which stops no load, so it may contradict the rows read before. Pause the loads, or dump with --skip-lock-tables, which reads each table at another moment",
           name);
     }
   }
@@ -39,6 +32,5 @@ public final class TableLocks {
           "LOCK TABLES ... READ is not supported: no lock stops a load, and each statement reads its own snapshot");
     }
     session.setAssumesWriteLock(locks.stream().anyMatch(lock -> lock.write != null));
-    session.setReadLock(locks.isEmpty() ? null : new OptimisticReadLock());
   }
 }

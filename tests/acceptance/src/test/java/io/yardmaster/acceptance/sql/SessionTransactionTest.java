@@ -10,13 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** No reply claims a rollback or a lock that the session did not get. */
 class SessionTransactionTest {
-  private final TestDatabase database = TestDatabase.create();
-  @AutoClose private final Connection connection = database.openConnection(0);
+  @AutoClose private final Connection connection = TestDatabase.create().openConnection(0);
 
   SessionTransactionTest() throws SQLException {
     executeSql(
@@ -60,45 +57,10 @@ class SessionTransactionTest {
   }
 
   @Test
-  void refusesReadUnderLocalLockIfNoMomentHadAllItsResults() throws SQLException {
-    executeSql(connection, "CREATE TABLE u LIKE t");
-    assertThat(executeSql(connection, "SELECT k FROM u")).isEmpty();
-    executeSql(connection, "LOCK TABLES t READ LOCAL, u READ LOCAL");
-    assertThat(executeSql(connection, "SELECT k FROM t")).hasSize(1);
-    insertConcurrently("t", "u");
-
-    assertThatThrownBy(() -> executeSql(connection, "SELECT k FROM u"))
-        .hasMessageContaining("--skip-lock-tables");
-    assertFailsWith(1213, () -> executeSql(connection, "SELECT k FROM t"));
-    executeSql(connection, "UNLOCK TABLES");
-    assertThat(executeSql(connection, "SELECT k FROM u")).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"t, 0", "u, 1"})
-  void readsUnderLocalLockWhileOneTableIsLoaded(String loadedTable, int expectedCount)
-      throws SQLException {
-    executeSql(connection, "CREATE TABLE u LIKE t");
-    executeSql(connection, "LOCK TABLES t READ LOCAL, u READ LOCAL");
-    assertThat(executeSql(connection, "SELECT k FROM t")).hasSize(1);
-    insertConcurrently(loadedTable);
-
-    assertThat(executeSql(connection, "SELECT k FROM u")).hasSize(expectedCount);
-  }
-
-  @Test
   void refusesResetAfterWrite() throws SQLException {
     executeSql(connection, "DELETE FROM t WHERE k = 1");
 
     assertFailsWith(1235, () -> connection.unwrap(JdbcConnection.class).resetServerState());
     connection.abort(Runnable::run); // The server has closed it.
-  }
-
-  private void insertConcurrently(String... tables) throws SQLException {
-    try (Connection other = database.openConnection(0)) {
-      for (String table : tables) {
-        executeSql(other, "INSERT INTO %s VALUES (2, 2)".formatted(table));
-      }
-    }
   }
 }
