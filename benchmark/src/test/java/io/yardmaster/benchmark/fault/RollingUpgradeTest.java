@@ -1,6 +1,4 @@
 package io.yardmaster.benchmark.fault;
-import java.util.HashSet;
-import java.util.Set;
 
 import static io.yardmaster.benchmark.fault.LoadedCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,8 +16,10 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +46,8 @@ class RollingUpgradeTest {
 
   private LoadedCluster loaded;
   private LocalCluster cluster;
-  private int tableCount; private final Set<Member> upgradedVoters = new HashSet<>();
+  private int tableCount;
+  private final Set<Member> upgradedVoters = new HashSet<>();
 
   @BeforeEach
   void startPreviousRelease() {
@@ -151,9 +152,12 @@ class RollingUpgradeTest {
     assertEqualOnAllCoordinators("SHOW PARTITIONS FROM " + table);
     table.preCommitLoad(client, table.name() + "-dropped", 3);
     if (isMasterUpgraded) {
-assertThatThrownBy(() -> client.executeSql("DROP TABLE " + table)).hasStackTraceContaining("pre-commit");
-client.executeSql("DROP TABLE " + table + " FORCE");
-} else { client.executeSql("DROP TABLE " + table); }
+      assertThatThrownBy(() -> client.executeSql("DROP TABLE " + table))
+          .hasStackTraceContaining("pre-commit");
+      client.executeSql("DROP TABLE " + table + " FORCE");
+    } else {
+      client.executeSql("DROP TABLE " + table);
+    }
     assertEqualOnAllCoordinators("SHOW CATALOG RECYCLE BIN");
   }
 
@@ -198,9 +202,13 @@ client.executeSql("DROP TABLE " + table + " FORCE");
     MemberProcess.terminateAll(List.of(cluster.getProcess(voter)));
   }
 
-  private void startWithCurrentRelease(Member voter) { upgradedVoters.add(voter); cluster.startMember(voter); }
+  private void startWithCurrentRelease(Member voter) {
+    upgradedVoters.add(voter);
+    cluster.startMember(voter);
+  }
 
-private void startWithPreviousRelease(Member voter) { upgradedVoters.remove(voter);
+  private void startWithPreviousRelease(Member voter) {
+    upgradedVoters.remove(voter);
     cluster.startMember(voter, Map.of("CLASSPATH", PREVIOUS_CLASS_PATH));
   }
 

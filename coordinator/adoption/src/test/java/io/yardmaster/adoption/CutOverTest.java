@@ -1,6 +1,4 @@
 package io.yardmaster.adoption;
-import io.yardmaster.protocol.ReplicaInfo;
-import java.util.Collections;
 
 import static io.yardmaster.adoption.CutOverFixture.TIMEOUT;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
@@ -22,12 +20,14 @@ import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -319,13 +319,18 @@ class CutOverTest {
     legacy.publishVersions(late, late.partitions(), tier.isDownNode);
 
     List<Long> divergedIds = listParcelReplicasOfDownNode();
-assertThat(divergedIds).isNotEmpty();
+    assertThat(divergedIds).isNotEmpty();
 
-coordinator.resume();
+    coordinator.resume();
 
-// All replicas also vote before the master has checked the node.
-Polling.requireWithin(TIMEOUT, "the diverged replicas to be dropped", () -> Collections.disjoint(divergedIds, listParcelReplicasOfDownNode()));
-Polling.requireWithin( TIMEOUT, "all replicas to vote",
+    // All replicas also vote before the master has checked the node.
+    Polling.requireWithin(
+        TIMEOUT,
+        "the diverged replicas to be dropped",
+        () -> Collections.disjoint(divergedIds, listParcelReplicasOfDownNode()));
+    Polling.requireWithin(
+        TIMEOUT,
+        "all replicas to vote",
         () -> !exportManifest("repair.jsonl").contains("\"state\""));
     fixture.verifyRepair();
     tier.verifyRows();
@@ -430,6 +435,14 @@ Polling.requireWithin( TIMEOUT, "all replicas to vote",
     table.put("ddl", table.get("ddl").asText().replace(target, replacement));
   }
 
-private List<Long> listParcelReplicasOfDownNode() {
-return fixture.fetchReplicas(LegacyTier.DOWN_NODE_INDEX).getGetReplicas().getReplicasList().stream().filter(replica -> replica.getTableId() == tier.parcels.id()).map(ReplicaInfo::getReplicaId).toList(); }
+  private List<Long> listParcelReplicasOfDownNode() {
+    return fixture
+        .fetchReplicas(LegacyTier.DOWN_NODE_INDEX)
+        .getGetReplicas()
+        .getReplicasList()
+        .stream()
+        .filter(replica -> replica.getTableId() == tier.parcels.id())
+        .map(ReplicaInfo::getReplicaId)
+        .toList();
+  }
 }
