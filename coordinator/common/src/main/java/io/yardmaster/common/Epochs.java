@@ -39,6 +39,11 @@ public final class Epochs {
         + Math.clamp(Duration.between(CLOCK_ORIGIN, now).toMinutes(), 0, MAX_CLOCK_MINUTES);
   }
 
+  /** Compares the fences under which two epochs were issued, in the manner of a comparator. */
+  public static int compareFences(long firstEpoch, long secondEpoch) {
+    return Long.compare(firstEpoch / FENCE_STEP, secondEpoch / FENCE_STEP);
+  }
+
   /** Returns the number of forced recoveries between two terms, or two epochs of one fence. */
   public static long countForcedRecoveries(long earlier, long later) {
     return later / FORCED_RECOVERY_STEP - earlier / FORCED_RECOVERY_STEP;

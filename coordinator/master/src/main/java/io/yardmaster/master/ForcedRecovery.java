@@ -33,7 +33,10 @@ final class ForcedRecovery {
   }
 
   private void recordEpoch(long nodeId, NodeInfo node, Consumer<Boolean> answerCallback) {
-    highestEpoch = Math.max(highestEpoch, node.getEpoch());
+    // A later fence has given the node to another journal, so this master must stay below it.
+    if (Epochs.compareFences(node.getEpoch(), term.getImage().cluster().getEpochOffset()) == 0) {
+      highestEpoch = Math.max(highestEpoch, node.getEpoch());
+    }
     answerCallback.accept(true);
   }
 }

@@ -1,5 +1,6 @@
 package io.yardmaster.master;
 
+import io.yardmaster.common.Epochs;
 import io.yardmaster.common.IdRanges;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Feature;
@@ -48,10 +49,14 @@ final class LostEntryCheck {
   private void inspectNode(long nodeId, NodeInfo node, Consumer<Boolean> callback) {
     // An import ends with its fence's epoch on the nodes, before the journal begins one above it.
     if (node.getEpoch() > Math.max(image.epoch(), image.cluster().getEpochOffset())) {
+      String epochOrigin =
+          Epochs.compareFences(node.getEpoch(), image.cluster().getEpochOffset()) > 0
+              ? " of a later recovery or adoption"
+              : "";
       evidence =
           Optional.of(
-              "nodeId=%d has epoch=%d, and the journal ends in epoch=%d"
-                  .formatted(nodeId, node.getEpoch(), image.epoch()));
+              "nodeId=%d has epoch=%d%s, and the journal ends in epoch=%d"
+                  .formatted(nodeId, node.getEpoch(), epochOrigin, image.epoch()));
     }
     // The versions of a node that missed an adoption are left to AdoptedNodeCheck. Below
     // level 3, the journal does not record which versions an operator has given up before.

@@ -20,7 +20,7 @@ final class NodePoll {
   /** Most nodes may be lost for good, and only a master can drop them. */
   private static final Duration MAJORITY_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Examines a node that belongs to this journal. */
+  /** Examines a node that has this journal's fence, or a later one. */
   interface Inspector {
     /** Calls {@code callback} with false if the node must be asked again. */
     void inspectNode(long nodeId, NodeInfo node, Consumer<Boolean> callback);
@@ -63,9 +63,8 @@ final class NodePoll {
     ClusterState cluster = term.getImage().cluster();
     if (node.getClusterId() != cluster.getClusterId()) {
       finishCall(nodeId, /* answered= */ false);
-    } else if (node.getEpoch() / Epochs.FENCE_STEP
-        != cluster.getEpochOffset() / Epochs.FENCE_STEP) {
-      // A later fence has given the node to another journal, so this master must stay below it.
+    } else if (Epochs.compareFences(node.getEpoch(), cluster.getEpochOffset()) < 0) {
+      // The node has missed this journal's fence, so it holds no effect of its entries.
       finishCall(nodeId, /* answered= */ true);
     } else {
       inspector.inspectNode(nodeId, node, answered -> finishCall(nodeId, answered));

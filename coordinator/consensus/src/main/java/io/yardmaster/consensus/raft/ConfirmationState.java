@@ -4,7 +4,9 @@ import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.PendingConfirmation;
+import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.storage.DiskInspection;
+import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   private final Path markerFile;
   private volatile boolean unconfirmed;
   private volatile String lossEvidence = "";
+  private volatile long lossReportTerm;
   private long lastLedTerm;
 
   ConfirmationState(String ownAddress, JournalDirectory directory) {
@@ -38,6 +41,20 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
       Files.write(markerFile, new byte[0]);
     }
     unconfirmed = Files.exists(markerFile);
+    lossReportTerm = disk.state().getMember().getLossReportTerm();
+  }
+
+  /** A follower holds its leader's log, so a reported loss applies to it too. */
+  void recordLeaderJournal(JournalDescriptor journal) {
+    lossReportTerm = journal.getLossReportTerm();
+  }
+
+  /** Writes a new or withdrawn report to the member record, from which other members learn it. */
+  void storeLossReport(DurableState state) throws IOException {
+    long term = lossReportTerm;
+    if (state.getMember().getLossReportTerm() != term) {
+      state.updateMember(member -> member.setLossReportTerm(term));
+    }
   }
 
   void deleteMarkerIfConfirmed() throws IOException {
@@ -78,10 +95,12 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   @Override
   public void confirmJournal() {
     unconfirmed = false;
+    lossReportTerm = 0;
   }
 
   @Override
-  public void reportLoss(String evidence) {
+  public synchronized void reportLoss(String evidence) {
+    lossReportTerm = lastLedTerm;
     lossEvidence = evidence;
     logger.error(describeWait());
   }
@@ -89,6 +108,9 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   @Override
   public synchronized void onLeaderStart(long term) {
     lastLedTerm = term;
+    if (lossReportTerm != 0) {
+      unconfirmed = true;
+    }
     lossEvidence = "";
   }
 }

@@ -296,6 +296,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       LongConsumer termRaiser = term -> journal.getMember().abandonTerm(term - 1);
       while (!closed && fatalError.get() == null) {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
+        confirmation.storeLossReport(durableState);
         confirmation.deleteMarkerIfConfirmed();
         if (leadership.isLeading() && confirmation.hasLoss()) {
           voterRecovery.acceptLossIfForced(termRaiser);

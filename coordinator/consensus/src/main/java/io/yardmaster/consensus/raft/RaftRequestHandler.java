@@ -118,6 +118,9 @@ final class RaftRequestHandler implements AutoCloseable {
     checkAddressee(request.getPeerId());
     electionTimer.recordLeaderMessage();
     divergenceCheck.checkEntries(request);
+    if (request.getEntriesCount() == 0 && request.getTerm() >= state.getMember().getTerm()) {
+      IdentityCheck.findDescriptor(request).ifPresent(confirmation::recordLeaderJournal);
+    }
     return node.handleAppendEntriesRequest(request, closure);
   }
 

@@ -13,6 +13,7 @@ import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.proto.VoterSet;
 import io.yardmaster.consensus.storage.LogPositions;
+import io.yardmaster.consensus.storage.LossReports;
 import io.yardmaster.consensus.storage.PeerSets;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,7 +67,10 @@ record VoterPoll(
     return new VoterPoll(ownAddress, states, foreignStates, configuredPeers);
   }
 
-  /** Returns whether another journal has a leader, and a majority of this journal's voters. */
+  /**
+   * Returns whether another journal has a leader, no reported loss, and a majority of this
+   * journal's voters.
+   */
   boolean isJournalReplaced() {
     Set<String> voters = getVoterAddresses();
     List<JournalIdentity> voterIdentities =
@@ -75,6 +79,7 @@ record VoterPoll(
             .toList();
     return foreignStates.values().stream()
         .filter(state -> state.getLeader() && state.getJournal().getIdentityCommitted())
+        .filter(state -> !isLogOutdated(state))
         .anyMatch(
             leader ->
                 Collections.frequency(voterIdentities, leader.getJournal().getIdentity())
@@ -159,6 +164,34 @@ record VoterPoll(
     return !getVoterAddresses().isEmpty()
         && getUnresponsiveAddresses().isEmpty()
         && !hasMajorityLostData();
+  }
+
+  /**
+   * Returns the voters whose log is reported to lack committed entries, if they could replicate it
+   * over this member's, which may hold those entries. A minority that neither leads nor reaches the
+   * floor cannot.
+   */
+  Set<String> findOutdatedVoters() {
+    MemberState own = statesByAddress.get(ownAddress);
+    if (own != null && isLogOutdated(own)) {
+      return Set.of();
+    }
+    Set<String> voters = getVoterAddresses();
+    Map<String, MemberState> outdatedStates =
+        Maps.filterValues(
+            Maps.filterKeys(statesByAddress, voters::contains), VoterPoll::isLogOutdated);
+    LogPosition floor = getLogFloor();
+    boolean canLead =
+        outdatedStates.size() > voters.size() / 2
+            || outdatedStates.values().stream()
+                .anyMatch(
+                    state ->
+                        state.getLeader() || !LogPositions.isBehind(state.getLastLog(), floor));
+    return canLead ? outdatedStates.keySet() : Set.of();
+  }
+
+  private static boolean isLogOutdated(MemberState state) {
+    return LossReports.isLogOutdated(state.getJournal().getLossReportTerm(), state.getLastLog());
   }
 
   boolean hasLeader() {

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  *       which has no past to forget, and asks the leader to replace the old one.
  *   <li>If another journal has replaced this one on a majority of the voters, the member sets its
  *       files aside.
+ *   <li>While voters with a reported loss could overwrite its log, the member does not start.
  * </ol>
  *
  * <p>Methods block, and run on one thread, except {@link #getWaitReason}.
@@ -100,6 +101,16 @@ public final class VoterRecovery {
     Stopwatch leaderDuration = Stopwatch.createStarted();
     while (true) {
       VoterPoll poll = pollVoters();
+      Set<String> outdatedVoters = poll.findOutdatedVoters();
+      if (!outdatedVoters.isEmpty() && Files.notExists(directory.overrideFile())) {
+        setWaitReason(
+            "The voters %s have lost committed entries, and would overwrite the journal in %s. Restart each on its current data_directory, or on an empty one. If this disk is outdated too, 'yardmaster force-recovery --config FILE' here joins them, and can lose acknowledged loads."
+                .formatted(outdatedVoters, directory.root()));
+        leaderDuration.reset().start();
+        Thread.sleep(POLL_INTERVAL);
+        continue;
+      }
+      updateWaitReason(poll);
       if (poll.isJournalReplaced()) {
         logger.warn(
             "The coordinators {} have replaced this journal with another. Moved its files to {}",
@@ -144,6 +155,7 @@ public final class VoterRecovery {
    */
   public void refreshLogFloor(LongConsumer termRaiser) throws IOException, InterruptedException {
     VoterPoll poll = pollVoters();
+    updateWaitReason(poll);
     if (!canTrustPoll(poll)) {
       return;
     }
@@ -199,12 +211,18 @@ public final class VoterRecovery {
   private VoterPoll pollVoters() throws InterruptedException {
     VoterPoll poll = client.pollVoters(ownAddress, peers);
     polledVoters = poll.getVoterAddresses();
-    String reason = poll.isConclusive() ? "" : describeWait(poll);
+    return poll;
+  }
+
+  private void updateWaitReason(VoterPoll poll) {
+    setWaitReason(poll.isConclusive() ? "" : describeWait(poll));
+  }
+
+  private void setWaitReason(String reason) {
     if (!reason.isEmpty() && !reason.equals(waitReason)) {
       logger.warn(reason);
     }
     waitReason = reason;
-    return poll;
   }
 
   private boolean canTrustPoll(VoterPoll poll) {

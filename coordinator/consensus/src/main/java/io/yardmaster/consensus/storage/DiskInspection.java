@@ -31,13 +31,7 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
     Optional<Watermark> watermark =
         watermarkFile
             .readWatermark()
-            .filter(
-                found ->
-                    storedMember.isEmpty()
-                        || storedMember
-                            .get()
-                            .getStorageId()
-                            .equals(found.getMember().getStorageId()));
+            .filter(found -> storedMember.isEmpty() || isApplicable(found, storedMember.get()));
     MemberRecord member =
         storedMember.orElseGet(
             () ->
@@ -99,6 +93,16 @@ public record DiskInspection(DurableState state, boolean current, List<Path> dam
             log,
             watermark.isPresent() ? watermarkLog : null);
     return new DiskInspection(state, current, damagedPaths);
+  }
+
+  /** The watermark of an outdated log does not bind the disk that has replaced that log. */
+  private static boolean isApplicable(Watermark watermark, MemberRecord storedMember) {
+    MemberRecord watermarkMember = watermark.getMember();
+    boolean outdatedLogReplaced =
+        LossReports.isLogOutdated(watermarkMember.getLossReportTerm(), watermark.getLastLog())
+            && storedMember.getLossReportTerm() == 0;
+    return storedMember.getStorageId().equals(watermarkMember.getStorageId())
+        && !outdatedLogReplaced;
   }
 
   private static Optional<MemberRecord> readMember(Path file) throws IOException {

@@ -132,6 +132,7 @@ public final class DurableState {
         JournalDescriptor.newBuilder()
             .setIdentityCommitted(committedIdentity.isPresent())
             .setLastLog(log.getLastPosition())
+            .setLossReportTerm(member.getLossReportTerm())
             .setLastTermStart(log.getLastTermStart())
             .setSnapshotIndex(log.getSnapshotIndex());
     committedIdentity.or(log::getFirstIdentity).ifPresent(journal::setIdentity);

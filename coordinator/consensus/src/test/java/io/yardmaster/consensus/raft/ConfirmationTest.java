@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.common.Epochs;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses that no poll of the voters reveals. */
 class ConfirmationTest extends JournalFixture {
@@ -70,5 +76,118 @@ class ConfirmationTest extends JournalFixture {
     waitForDetail(laggard, "Comparing the journal");
     assertThat(members.stream().map(TestMember::readLines).toList())
         .noneMatch(JournalFixture::hasSucceeded);
+  }
+
+  @ParameterizedTest
+  @Tag("long")
+  @ValueSource(ints = {0, 2})
+  void currentDisksRestoredOneByOneKeepTheirEntries(int leaderRestoreIndex) throws IOException {
+    TestMember leader = startOnOutdatedDisks();
+    List<TestMember> restoreOrder = new ArrayList<>(listOthers(leader));
+    restoreOrder.add(leaderRestoreIndex, leader);
+
+    for (TestMember voter : restoreOrder) {
+      assertNoLeaderIsElected();
+      voter.rebootMachine();
+      restoreCurrentDisk(voter);
+      voter.start();
+    }
+
+    assertNothingLost();
+  }
+
+  @Test
+  @Tag("long")
+  void watermarksOfOutdatedJournalDoNotRejectCurrentDisks() throws IOException {
+    var _ = startOnOutdatedDisks();
+    assertNoLeaderIsElected();
+
+    for (TestMember voter : members) {
+      restoreCurrentDisk(voter);
+    }
+    members.forEach(TestMember::start);
+
+    assertNothingLost();
+  }
+
+  @Test
+  @Tag("long")
+  void voterThatMissedForcedRecoveryDoesNotBlockStartAfterPowerLoss() throws IOException {
+    TestMember leader = startOnOutdatedDisks();
+    assertNoLeaderIsElected();
+    listOthers(leader).getFirst().kill();
+    JournalAdministration.forceRecovery(leader.dataDirectory);
+    waitUntil(
+        "a forced term",
+        () -> leader.getJournal().getStatus().term() > Epochs.FORCED_RECOVERY_STEP);
+    waitForUnconfirmedLeader()
+        .getJournal()
+        .findPendingConfirmation()
+        .orElseThrow()
+        .confirmJournal();
+    acknowledgedLines.clear();
+    appendLines(1);
+    assertNothingLost();
+
+    for (TestMember voter : members) {
+      voter.rebootMachine();
+      voter.enableConfirmation();
+    }
+    members.forEach(TestMember::start);
+
+    assertNothingLost();
+  }
+
+  /** Reboots three voters with outdated disks, and returns the leader that reports the loss. */
+  private TestMember startOnOutdatedDisks() throws IOException {
+    startCluster(3);
+    appendLines(1);
+    assertNothingLost();
+    members.forEach(TestMember::kill);
+    for (TestMember voter : members) {
+      voter.backUpDisk();
+    }
+    appendLines(9);
+    assertNothingLost();
+    for (TestMember voter : members) {
+      voter.rebootMachine();
+      FileUtils.copyDirectory(voter.dataDirectory.toFile(), getCurrentDiskDirectory(voter));
+      voter.restoreDisk();
+      voter.disableConfirmation();
+    }
+    // The outdated log must end in a later term than the current one.
+    long currentTerm =
+        members.stream()
+            .mapToLong(voter -> voter.getJournal().getStatus().term())
+            .max()
+            .orElseThrow();
+    TestMember leader;
+    do {
+      members.forEach(TestMember::kill);
+      members.forEach(TestMember::start);
+      leader = waitForUnconfirmedLeader();
+    } while (leader.getJournal().getStatus().term() <= currentTerm);
+    leader.getJournal().findPendingConfirmation().orElseThrow().reportLoss("version=7");
+    return leader;
+  }
+
+  private TestMember waitForUnconfirmedLeader() {
+    return waitForValue(
+        "an unconfirmed leader",
+        () ->
+            members.stream()
+                .filter(TestMember::isRunning)
+                .filter(voter -> voter.getJournal().getStatus().detail().startsWith("Comparing"))
+                .findAny());
+  }
+
+  private static void restoreCurrentDisk(TestMember voter) throws IOException {
+    voter.wipeDisk();
+    FileUtils.copyDirectory(getCurrentDiskDirectory(voter), voter.dataDirectory.toFile());
+    voter.enableConfirmation();
+  }
+
+  private static File getCurrentDiskDirectory(TestMember voter) {
+    return voter.dataDirectory.resolveSibling("current").toFile();
   }
 }

@@ -119,6 +119,10 @@ final class TestMember implements PeerClient {
     confirmsJournal = false;
   }
 
+  void enableConfirmation() {
+    confirmsJournal = true;
+  }
+
   /** Stops the member without a message to the others. */
   void kill() {
     if (running) {

@@ -3,6 +3,7 @@ package io.yardmaster.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.common.Epochs;
+import io.yardmaster.consensus.proto.JournalIdentity;
 import io.yardmaster.consensus.proto.MemberState;
 import io.yardmaster.consensus.proto.VoterSet;
 import io.yardmaster.consensus.storage.LogPositions;
@@ -54,6 +55,51 @@ class VoterPollTest {
                 .mergeNextRound(VoterPoll.of("a:1", Map.of("a:1", own), List.of()))
                 .getUnresponsiveAddresses())
         .containsExactly("b:1");
+  }
+
+  @Test
+  void findsOutdatedVotersOnlyIfTheyCanOverwriteAnotherLog() {
+    MemberState current = createVoterState(3, 0);
+    MemberState outdatedAhead = createVoterState(4, 4);
+    MemberState outdatedBehind = createVoterState(2, 2);
+    MemberState forced = createVoterState(FORCED_TERM, 4);
+
+    assertThat(createPoll(current, current, outdatedAhead).findOutdatedVoters())
+        .containsExactly("c:1");
+    assertThat(createPoll(current, outdatedBehind, outdatedBehind).findOutdatedVoters())
+        .containsExactly("b:1", "c:1");
+    assertThat(createPoll(current, current, outdatedBehind).findOutdatedVoters()).isEmpty();
+    assertThat(createPoll(outdatedAhead, outdatedAhead, current).findOutdatedVoters()).isEmpty();
+    assertThat(createPoll(current, forced, forced).findOutdatedVoters()).isEmpty();
+  }
+
+  @Test
+  void journalWithReportedLossReplacesNoOther() {
+    MemberState own = addIdentity(createVoterState(1, 0), "own").build();
+    MemberState intact = addIdentity(createVoterState(2, 0), "other").setLeader(true).build();
+    MemberState outdated = addIdentity(createVoterState(2, 2), "other").setLeader(true).build();
+
+    assertThat(createPoll(own, intact, intact).isJournalReplaced()).isTrue();
+    assertThat(createPoll(own, outdated, outdated).isJournalReplaced()).isFalse();
+  }
+
+  private static MemberState createVoterState(long term, long lossReportTerm) {
+    MemberState.Builder state = createState(term, 5, "a:1", "b:1", "c:1").toBuilder();
+    state.getJournalBuilder().setLossReportTerm(lossReportTerm);
+    return state.build();
+  }
+
+  private static MemberState.Builder addIdentity(MemberState state, String id) {
+    MemberState.Builder builder = state.toBuilder();
+    builder
+        .getJournalBuilder()
+        .setIdentity(JournalIdentity.newBuilder().setId(id))
+        .setIdentityCommitted(true);
+    return builder;
+  }
+
+  private static VoterPoll createPoll(MemberState own, MemberState second, MemberState third) {
+    return VoterPoll.of("a:1", Map.of("a:1", own, "b:1", second, "c:1", third), List.of());
   }
 
   private static VoterPoll createPoll(MemberState own, MemberState other) {

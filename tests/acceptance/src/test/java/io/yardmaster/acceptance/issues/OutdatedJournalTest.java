@@ -3,6 +3,8 @@ package io.yardmaster.acceptance.issues;
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
+import io.yardmaster.cli.Main;
 import io.yardmaster.cli.cluster.Directories;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
@@ -93,6 +95,35 @@ class OutdatedJournalTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "JOURNAL-14: a forgotten pre-commit looks like a load that a power loss interrupted",
+      withExceptions = KnownIssueError.class)
+  void waitsForOperatorWithDiskFromBeforeStagedPrecommit() {
+    database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
+    restoreOldDisk();
+
+    cluster.getCluster().startMember(voter);
+
+    String health = waitForDecision();
+    assertCorrectBehavior(() -> assertThat(health).contains("force-recovery"));
+  }
+
+  @Test
+  void waitsForOperatorWithDiskFromBeforeRecovery() {
+    String manifestFile = directory.resolve("manifest.jsonl").toString();
+    runCommand("export", "--output", manifestFile);
+    cluster.replaceCoordinators();
+    runCommand("adopt", "fence", "--manifest", manifestFile);
+    runCommand("adopt", "run", "--recover", "--manifest", manifestFile);
+    restoreOldDisk();
+
+    cluster.getCluster().startMember(voter);
+
+    assertThat(waitForDecision()).contains("of a later recovery or adoption");
+    assertThat(database.isAccepted(COUNT_QUERY)).isFalse();
+  }
+
+  @Test
   void waitsForOperatorIfZeroedEndOfLogHeldLoad() throws IOException {
     rebootWithZeroedEntries(() -> database.loadRows("t", "2"));
 
@@ -125,6 +156,12 @@ class OutdatedJournalTest {
     Files.write(file, bytes);
     Directories.deleteTree(directory.resolve("watermark"));
     cluster.getCluster().startMember(voter);
+  }
+
+  private void runCommand(String... arguments) {
+    String configOption = "--config=" + voter.configFile();
+    assertThat(Main.createCommandLine().execute(ObjectArrays.concat(arguments, configOption)))
+        .isZero();
   }
 
   private void restoreOldDisk() {
