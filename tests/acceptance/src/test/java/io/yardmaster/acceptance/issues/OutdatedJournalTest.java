@@ -95,17 +95,13 @@ class OutdatedJournalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "JOURNAL-14: a forgotten pre-commit looks like a load that a power loss interrupted",
-      withExceptions = KnownIssueError.class)
   void waitsForOperatorWithDiskFromBeforeStagedPrecommit() {
     database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
     restoreOldDisk();
 
     cluster.getCluster().startMember(voter);
 
-    String health = waitForDecision();
-    assertCorrectBehavior(() -> assertThat(health).contains("force-recovery"));
+    assertThat(waitForDecision()).contains("force-recovery");
   }
 
   @Test
