@@ -39,6 +39,7 @@ class ConcurrentWriteTest {
         "DELETE FROM scans WHERE load_id IN (%s)"
             .formatted(joinRange(60_000, ",", Integer::toString));
     List<String> splitLoads = new ArrayList<>();
+    int conflictCount = 0;
     // The long list delays the DELETE after its snapshot, which each round tries to hit.
     for (int round = 0; round < 30 && splitLoads.isEmpty(); round++) {
       database.executeSql(
@@ -46,17 +47,28 @@ class ConcurrentWriteTest {
           "CREATE TABLE scans (k INT, load_id INT) PARTITION BY LIST(k) (PARTITION p0 VALUES IN (0))"
               + ONE_BUCKET,
           "INSERT INTO scans VALUES (0, 0)");
-      CompletableFuture<?> outcome = CompletableFuture.runAsync(() -> database.trySql(deletion));
-      for (int loadId = 1; !outcome.isDone(); loadId++) {
+      CompletableFuture<List<String>> outcome =
+          CompletableFuture.supplyAsync(() -> database.trySql(deletion));
+      int loadId = 1;
+      for (; !outcome.isDone(); loadId++) {
         database.executeSql(
             "ALTER TABLE scans ADD PARTITION p%1$d VALUES IN (%1$d)".formatted(loadId),
             "INSERT INTO scans VALUES (0, %1$d), (%1$d, %1$d)".formatted(loadId));
+      }
+      if (!outcome.join().isEmpty()) {
+        // A retry that outlasts its hold fails (RC4), and must then delete no row.
+        assertThat(outcome.join()).singleElement().asString().startsWith("ERROR 1213");
+        assertThat(database.executeSql("SELECT count(*) FROM scans"))
+            .containsExactly(String.valueOf(2 * loadId - 1));
+        conflictCount++;
+        continue;
       }
       splitLoads.addAll(
           database.executeSql("SELECT load_id FROM scans GROUP BY 1 HAVING count(*) = 1"));
     }
 
     assertThat(splitLoads).isEmpty();
+    assertThat(conflictCount).isLessThan(15);
   }
 
   @Test
