@@ -131,10 +131,12 @@ final class JsonFieldExtractor {
       if (!node.children.isEmpty()) {
         try (JsonParser copy = JsonRowReader.FACTORY.createParser(text)) {
           copy.nextToken();
-          // A marker within the copied text is data.
+
           String earlierMarker = row.getUnreadDeleteMarker();
           visitChildren(copy, node);
-          row.setUnreadDeleteMarker(earlierMarker);
+          if (node.fieldIndexes.stream().anyMatch(consumer::treatsMarkerAsData)) {
+            row.setUnreadDeleteMarker(earlierMarker);
+          }
         }
       }
     } else {

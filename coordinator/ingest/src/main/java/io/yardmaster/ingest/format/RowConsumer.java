@@ -20,6 +20,11 @@ public interface RowConsumer {
   /** Reports that the input calls a field a delete marker, whichever name the load gives it. */
   default void declareDeleteMarker(int fieldIndex) {}
 
+  /** Returns whether a delete marker within the JSON text of a field may be left unread. */
+  default boolean treatsMarkerAsData(int fieldIndex) {
+    return false;
+  }
+
   /** The reader reuses {@code row} after this call. */
   void acceptRow(long lineNumber, TextRow row);
 

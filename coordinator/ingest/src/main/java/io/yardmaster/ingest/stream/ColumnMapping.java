@@ -178,6 +178,11 @@ final class ColumnMapping {
     }
   }
 
+  /** Returns whether a column stores the field, or the table takes no deletions. */
+  boolean treatsMarkerAsData(int fieldIndex) {
+    return columnSlots.contains(fieldIndex) || !table.definition().hasDeleteMarkerColumnId();
+  }
+
   boolean isSequenceSource(int fieldIndex) {
     return sequenceSources.get(fieldIndex);
   }

@@ -175,6 +175,11 @@ final class RowBatcher implements RowConsumer {
     mapping.declareDeleteMarker(fieldIndex);
   }
 
+  @Override
+  public boolean treatsMarkerAsData(int fieldIndex) {
+    return mapping.treatsMarkerAsData(fieldIndex);
+  }
+
   private void flushFullBatch() {
     if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();
