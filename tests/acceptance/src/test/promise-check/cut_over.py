@@ -124,11 +124,12 @@ def return_divergent_node():
     cluster.wait_until(lambda: legacy.send_heartbeat(4) == protocol.OK, "the registration")
     divergent = legacy.precommit_load(DIVERGENT, legacy.lines[0]["next_txn_id"])
     legacy.commit_transaction(divergent)
-    for transaction in (
-        legacy.published_transactions[published_count:] + legacy.list_committed_transactions()
-    ):
-        legacy.write_rows(int(transaction["label"][1:]), transaction["txn_id"])
-        legacy.publish_transaction(transaction)
+    # The node may also have missed a load before its stop, during the abandoned fence.
+    contiguous_version = min(replica.contiguous_version for replica in fetch_replicas(DOWN_NODE))
+    for transaction in legacy.published_transactions + legacy.list_committed_transactions():
+        if transaction["partitions"][0]["version"] > contiguous_version:
+            legacy.write_rows(int(transaction["label"][1:]), transaction["txn_id"])
+            legacy.publish_transaction(transaction)
     replicas = fetch_replicas(DOWN_NODE)
     check_equal(
         "divergent versions",
@@ -222,7 +223,6 @@ txn_ids = {
 }
 for load_id in TO_COMMIT, TO_ABORT:
     legacy.precommit_load(load_id, txn_ids[load_id])
-published_count = len(legacy.published_transactions)
 cluster.kill_members([DOWN_NODE])
 clients.wait_for_progress()
 

@@ -259,6 +259,25 @@ def split_randomly(body):
         offset += length
 
 
+def is_unfilterable(type_name, format_name, text, row):
+    """A rejected CSV record fails the load if two of its lines could be rows (loading.md)."""
+    return (
+        format_name == "quoted"
+        and get_expected_value(type_name, text) == REJECTED
+        and sum("," in line for line in row.split("\n")) > 1
+    )
+
+
+def load_rows(table, headers, rows):
+    body = "".join(rows).encode()
+    return send_load(
+        "typed",
+        table,
+        {"max_filter_ratio": "1", **headers},
+        split_randomly(gzip.compress(body) if "compress_type" in headers else body),
+    )
+
+
 run_sql("DROP DATABASE IF EXISTS typed FORCE")
 run_sql("CREATE DATABASE typed")
 counts = collections.Counter()
@@ -272,15 +291,15 @@ for table_index, (type_name, (_, generate_text)) in enumerate(TYPES.items()):
         rows = []
         for text in [generate_text() for _ in range(1000)]:
             if row := format_row(len(inputs), text):
-                rows.append(row)
                 inputs.append((format_name, text))
-        body = "".join(rows).encode()
-        reply = send_load(
-            "typed",
-            table,
-            {"max_filter_ratio": "1", **headers},
-            split_randomly(gzip.compress(body) if "compress_type" in headers else body),
-        )
+                if is_unfilterable(type_name, format_name, text, row):
+                    counts["unfilterable"] += 1
+                    # The valid row has the same id, so it is a difference if it is stored.
+                    reply = load_rows(table, headers, [format_row(len(inputs) - 1, "a"), row])
+                    assert reply["Status"] == "Fail" and "stray quote" in reply["Message"], reply
+                else:
+                    rows.append(row)
+        reply = load_rows(table, headers, rows)
         assert reply["Status"] == "Success" and reply["NumberTotalRows"] == len(rows), (
             type_name,
             format_name,
