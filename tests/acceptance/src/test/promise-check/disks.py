@@ -1,4 +1,10 @@
-"""Replaces disks under pre-committed loads, while other clients load and query."""
+"""Replaces disks under pre-committed loads, while other clients load and query.
+
+Usage: disks.py [FEATURE_LEVEL]
+"""
+
+import sys
+import time
 
 import cluster
 import precommit
@@ -10,6 +16,8 @@ from faults import FaultInjector, list_members
 from node_client import fetch_replicas
 from precommit import JOURNALED, STAGED, Precommit
 
+FEATURE_LEVEL = int(sys.argv[1]) if sys.argv[1:] else 3
+HAS_BACKUPS = FEATURE_LEVEL >= 3
 injector = FaultInjector(["traffic.parcels", precommit.TABLE])
 
 
@@ -54,27 +62,62 @@ def check_all_disks():
     staged.check_commit()
 
 
+def check_one_remaining_copy():
+    staged = Precommit("one_copy", STAGED)
+    replace_disks(INITIAL_NODES[:1])
+    injector.inject_fault("kill master")
+    check_within("PRECOMMIT_MISSING after a failover", lambda: count_missing_copies() == 2)
+    check_within("both tablets are pending", lambda: count_pending_tablets() == 2, 30)
+    replace_disks(INITIAL_NODES[1:2])
+    staged.check_commit()
+    check_repair()
+
+
+def check_lost_copies():
+    journaled, staged = Precommit("journaled", JOURNALED), Precommit("lost", STAGED)
+    replace_disks(INITIAL_NODES + VOTERS)
+    reply = staged.send_operation("commit")
+    check_equal(
+        f"commit without a copy: {reply}",
+        (reply.get("status"), reply.get("state")),
+        ("Fail", "PRECOMMITTED"),
+    )
+    journaled.check_commit()
+    check_equal("abort", staged.send_operation("abort").get("status"), "Success")
+    Precommit(staged.label, STAGED).check_commit()
+
+
 def check_decommissioning():
     staged, leaving = Precommit("decommissioned", STAGED), INITIAL_NODES[:2]
     run_sql(f"ALTER SYSTEM ADD BACKEND {cluster.format_addresses(NODES[3:])}")
+    cluster.wait_for_nodes()
     run_sql(f"ALTER SYSTEM DECOMMISSION BACKEND {cluster.format_addresses(leaving)}")
     cluster.wait_until(lambda: all(map(fetch_replicas, NODES[3:])), "replicas on the new nodes")
 
     def count_leaving_nodes():
         return len(set(leaving) & set(list_members("SHOW BACKENDS")))
 
-    check_within("both nodes leave before the commit", lambda: count_leaving_nodes() == 0)
+    if HAS_BACKUPS:
+        check_within("both nodes leave before the commit", lambda: count_leaving_nodes() == 0)
+    else:
+        time.sleep(8)
+        check_equal("nodes that wait for the pre-commit", count_leaving_nodes(), 2)
     staged.check_commit()
+    check_within("both nodes leave", lambda: count_leaving_nodes() == 0)
     injector.wait_for_repair()
     precommit.check_visible_rows()
 
 
-cluster.create_cluster()
+cluster.create_cluster(bootstrap_feature_level=FEATURE_LEVEL)
 cluster.start_cluster()
 traffic.create_table()
 precommit.create_table()
 clients = traffic.Traffic()
 Precommit("first", STAGED).check_commit()
 clients.wait_for_progress(5)
-run_checks(check_regained_copies, check_all_disks, check_decommissioning, clients.stop_and_check)
+if HAS_BACKUPS:
+    run_checks(check_regained_copies, check_all_disks)
+else:
+    run_checks(check_one_remaining_copy, check_lost_copies)
+run_checks(check_decommissioning, clients.stop_and_check)
 exit_with_counts()

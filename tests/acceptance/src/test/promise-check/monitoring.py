@@ -251,7 +251,7 @@ def check_coordinator_faults():
     cluster.clear_watermark(VOTERS[1])
     cluster.start_members(VOTERS[1:2])
     check_sql(survivor, "SELECT count(*) FROM traffic.parcels", 1105)
-    check_firing("CoordinatorDown", "NoMaster", "CoordinatorRecovering")
+    check_firing("CoordinatorDown", "NoMaster", "CoordinatorRecovering", "CoordinatorDisconnected")
     check_equal("/api/ready without a master", fetch_page(0, "/api/ready")[0], 503)
     check_match("/api/health without a master", fetch_page(0, "/api/health"), "200.*journal_state")
     for path, status in ("/api/ready", 503), ("/api/health", 200):
