@@ -109,3 +109,4 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs)
 - [The target profile and power loss, on real machines](target-profile.md)
 - [Soaks with random faults](soak.md)
 - [An independent check of the promises](promise-check.md)
+- [A review of the checks that were changed after a failure](loosened-checks.md)

@@ -11,8 +11,8 @@ checker.
 tests/acceptance/src/test/promise-check/run /tmp/promise-check [PART...]   # not part of CI
 ```
 
-The script's header lists the thirteen parts and what they need. The [sixth check](#runs-of-the-sixth-check) is the
-latest.
+The script's header lists the fourteen parts and what they need. The runs after the [sixth check](#runs-of-the-sixth-check) are in
+[the review of loosened checks](loosened-checks.md#the-promise-check-on-50edf47d).
 
 ## Pages and their checks
 
@@ -31,7 +31,7 @@ A name in code font is a part. Reference pages are sampled: not every sentence h
 | journal | Elections, membership, observers, and old, empty, torn, damaged and full disks; a recovering voter while another is silent (`three-voters`, `five-voters`). `force-recovery` (`monitoring`). Nodes refuse the old epoch once the first heartbeats have ended (`refusals`). | A label index above 64 MiB; other log lines; the duration of a failover |
 | loading | Every reply, order, two-phase commit, input forms and most headers and endpoints (`three-voters`, `answers`, `statements`). Exhausted load memory and expired pre-commits (`refusals`). | Connectors, `lz4`, the shares of load memory, version throttling, the limit of pre-committed rowsets, HTTP connection limits |
 | manifest | Every line type is written from the page and adopted. An export is read the same way. Unknown fields and versions are refused (`cut-over`). | Racks, the recycle bin, replica states and `credentials` |
-| monitoring | A real Prometheus fires 13 alerts for their faults, under load, and 11 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Two thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
+| monitoring | A real Prometheus fires 15 alerts for their faults, under load, and 12 are required to clear. Load counters, documented metric names, health endpoints and the console's data (`monitoring`). | The rules' real durations: ranges are 20 s and delays 2 s. Two thresholds are moved, and `JournalDiskLow` fires only for that reason. The console is not rendered. |
 | operations | Adding, decommissioning, dropping, moving the master and draining (`three-voters`, `five-voters`, `answers`). Listings and refused removals (`statements`). `KILL` and relief of full disks (`refusals`). | Racks, the balance of 5% and 10%, `drain_timeout`, exit statuses |
 | performance | Nothing. | Every figure |
 | queries | Answers, caches and admission (`answers`). Pruning, `EXPLAIN` and cache counters (`statements`). Paused and lost nodes, 40 slow readers, the start rate of exports, concurrent large sorts, a large join of windows, memory limits and cancellation (`refusals`). | Shuffles of large inputs, split and paced scans, hedging rates, fairness between users, the 6 s of retries for memory, TPC-H |
@@ -62,7 +62,7 @@ size limit or a quota), large tables or clusters, and every figure about speed.
 | Caches are never stale or wrong | Random queries with varying literals equal SQLite's answers across INSERT, DELETE, UPDATE, TRUNCATE, RECOVER, column changes, renames, swaps and ALTER VIEW. |
 | A maintained answer equals a scan | Eleven senders use every kind of write under 16 faults. Each answer equals SQLite's at a step between its sender's last visible write and the last one sent. |
 | A replacement is atomic, and loses no load | One of them rewrites a table by `INSERT OVERWRITE` and `REPLACE PARTITION` while another loads into it. Error 1213 changes nothing. |
-| Pre-commits outlive disks | A journaled one commits after all six disks were emptied in turn, and a staged one with one copy left. With no copy, the commit fails and the label can be reused. Decommissioning waits. |
+| Pre-commits outlive disks | A journaled one commits after all six disks were emptied in turn, and so does a staged one at level 3. At level 2 it commits with one copy left; with none, the commit fails and the label can be reused; decommissioning waits. |
 | Going back works until the cut-over is final | Until then an export has version 1, no tablet counter and no journaled rows. The independent coordinator reads and loads partitions that Yardmaster created. |
 | DDL and grants apply at once everywhere | A load goes to a follower that was paused during the statement. Loads race with TRUNCATE, DELETE, DROP with RECOVER, and swaps. |
 | Recovery keeps acknowledged loads | All three journals are destroyed under load, and restored from an older manifest as the guide says. |
@@ -188,7 +188,7 @@ The project's long fault tests ran too, and none failed:
 
 ### Changed expectations
 
-The reviewer made these changes, and nobody has reviewed them.
+The reviewer made these changes, and [another model reviewed them](loosened-checks.md).
 
 | | Behavior | The check now requires |
 |---|---|---|

@@ -34,7 +34,7 @@ from client import (
 )
 from cluster import CHECKOUT, DIRECTORY, NODES, VOTERS, fetch_metric
 from faults import run_until_applied
-from node_client import define_replica, fetch_node_info, send_order
+from node_client import define_replica, fetch_node_info, fetch_replicas, send_order
 
 PROMETHEUS_INDEX = 90
 ALERT_RULES = (CHECKOUT / "distribution/src/conf/alerts.yml").read_text()
@@ -192,19 +192,15 @@ def check_unknown_replica():
     def send_current_order(**body):
         send_order(NODES[0], fetch_node_info(NODES[0]), **body)
 
-    key, replica_count = (
-        dict(tablet_id=900003, replica_id=900004),
-        fetch_node_info(NODES[0]).replica_count,
-    )
+    key = dict(tablet_id=900003, replica_id=900004)
     send_current_order(
         create_replicas=define_replica([0, 1], table_id=900001, partition_id=900002, **key)
     )
     check_firing("OperatorAlert")
     for index in COORDINATORS:
         check_equal("console alerts", len(fetch_overview(index)["repair"]["alerts"]), 1)
-    check_equal(
-        "the unknown replica stays", fetch_node_info(NODES[0]).replica_count, replica_count + 1
-    )
+    replica_ids = [replica.replica_id for replica in fetch_replicas(NODES[0])]
+    check_equal("the unknown replica stays", key["replica_id"] in replica_ids, True)
     send_current_order(drop_replicas=dict(replicas=[key]))
 
 

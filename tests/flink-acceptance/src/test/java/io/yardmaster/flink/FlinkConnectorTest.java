@@ -94,6 +94,11 @@ class FlinkConnectorTest {
       Polling.requireWithin(TIMEOUT, "the task failure", () -> !failureRequest.exists());
       awaitMoreRows(client, "task_failure");
 
+      // One writer commits in order, so not even a transient gap is allowed.
+      assertThat(
+              selectNumber(
+                  client, "SELECT max(id) + 1 - count(DISTINCT id) FROM flink.task_failure"))
+          .isZero();
       assertIdsAreConsecutive(client, "task_failure");
     } finally {
       job.cancel().get();

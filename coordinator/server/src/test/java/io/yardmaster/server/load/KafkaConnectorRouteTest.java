@@ -117,6 +117,7 @@ class KafkaConnectorRouteTest {
                 /* closesOutput= */ false))
         .endsWith("Loaded 6");
     assertThat(space.tryAcquire(15, 0, 15, Duration.ZERO)).isTrue();
+    assertThat(space.tryAcquire(1, 0, 1, Duration.ZERO)).as("space released twice").isFalse();
   }
 
   @Test

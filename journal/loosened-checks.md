@@ -1,0 +1,58 @@
+# A review of the checks that were changed after a failure
+
+A model that wrote neither the code nor these changes reviewed them. A verdict comes from reading the test or its
+journal entry, unless it names a run. The review found no hidden loss of data.
+
+## Earlier changes
+
+| Change | Verdict |
+|---|---|
+| `refusals` waits 240 s for an export | Right: the server waits three minutes before it refuses. The assertions are the same. |
+| `refusals` no longer checks restarts for memory | Sorts spill instead. `QueryMemoryTest` still requires exactly seven restarts of eight joins. |
+| Stalled senders in `three-voters`; no refusal in `answers` | Both corrections are stricter. |
+| The fifth check's [six expectations](promise-check.md#changed-expectations) | As strict, apart from the restarts above. The cache's check also compares the answer after the load. |
+| Rowset bounds of 250, and a burst of 800 | Weaker, and kept: [200 was tried](version-rate-limiter.md#the-tests-bounds). Nodes refuse only at 1,000. |
+| `FlinkConnectorTest` accepts a transient gap | Only parallel writers need that. **Restored** for the test with one writer. |
+| `SafetyChecker` exempts all tablets of a discarded transaction | It would miss a discard that also empties an intact tablet. The exemption stays, and `PrecommitWithoutBackupTest` **now checks** that case. |
+| The fencing check holds back the new master | As strict: any change is now the old master's. Tests on the shared cluster still meet no rebalancing; `three-voters` and the simulator do. |
+| The history checker's top-N rule | Kept: the answer does not show the other groups. The promise check compares each load's count and sum. The benchmark still never writes one key concurrently. |
+| `CacheDifferentialTest` excludes the warm-up | The threshold measures the test's coverage, not its answers. |
+| `GeneratedQueryTest` disables a DuckDB rule, and accepts rewritten queries and refusals | Kept. The rule gives wrong answers, and every answer must still equal DuckDB's to an equivalent query. |
+| `MixedExpressionTest` and `ValueRouteTest` avoid inputs | Kept. Two are real differences from MariaDB: `2.5e0` into an integer is 3, and -0 keeps its sign. BOOLEAN, FLOAT and LARGEINT are now covered; JSON is not. |
+| `CatalogLimitTest` waits for a heartbeat | As strict: only its cleanup changed. It avoids a refusal that lasts for one heartbeat after a drop. |
+| `MaintenanceTest`, `LargeQueryTest` | The product was fixed in both cases. The latter runs on two nodes. |
+
+## The promise check on `50edf47d`
+
+Nine parts passed and four failed, each because of the check.
+
+| Part | Cause | The check now |
+|---|---|---|
+| `monitoring` | It did not know `CoordinatorDisconnected`. | Requires it to fire without a master, and to clear. |
+| `disks` | It decommissioned before the added nodes had answered, which is now refused. | Waits for them. |
+| `answers` | Four rejected values form CSV records that [may not be filtered](bugs/writes-7.md). | Loads each with a valid row. The load must fail and store neither. |
+| `cut-over` | Its setup assumed that the stopped node had missed no earlier load. The abandoned fence can make it miss one; that cause is inferred. | Replays from the node's contiguous version. The assertion is the same. |
+
+The reruns shared an 8-core VM, at load averages of up to 62.
+
+| Commit | Part | Result |
+|---|---|---|
+| `01a4cbf1` | `answers`, `cut-over` | Passed |
+| `01a4cbf1` | `monitoring`, with a follower cut off | **Failed:** links that were not blocked timed out too, probably in the overloaded proxy. That step was not kept. |
+| `01a4cbf1` | `disks`, with level 3's expectations | **Failed** as it must: that build has no pre-commit backups. It was stopped. |
+| `6c3060e3` | `disks`, `disks-level-2`, and `cut-over` with a load withheld from the node | Passed |
+| `6c3060e3` | `monitoring` | All alerts fired. It **failed** on a replica count, which backups now change too. It now looks for the replica's id. |
+
+## Changes since `50edf47d`, and related ones
+
+| Change | Verdict |
+|---|---|
+| `disks` and `RepairUnderLoadTest` expect a pre-commit to regain copies | Stricter at level 3, but both had **lost the level 2 case**. It is back in `disks-level-2` and `PrecommitWithoutBackupTest`. |
+| `PrecommitDurabilityTest` and `SilentNodesTest` start at level 2; `LostRowsTest` also drops the backup | The same assertions. `PrecommitBackupTest` covers level 3. |
+| The simulator accepts an aborted pre-commit only after FORCE (`58f356b3`) | Stricter: FORCE must have purged a partition of that very transaction. |
+| `loadWaitsForSpaceInFullSpool` | **Weaker:** space that was released twice passed. Restored. |
+| `CutOverTest` waits for the diverged replicas' removal | Stricter. |
+| `RollingUpgradeTest`'s heap, `AdoptionRiskTest`'s fixed order, `LabelInheritanceTest`, `RecoveryTest`, the journal tests' confirmation | As strict, except that `AdoptionRiskTest` now expects a wrong ascending order to go unreported. |
+| `quotients.test` | It follows [RB5](bugs/rb5.md). It also asserts that one quotient equals 0.66667 and is less than 0.6666668, so such comparisons are not transitive. |
+| Expected failures that were removed or narrowed | Each fixed case has a regular test. |
+| `AwaitedAdoptionTest` | Stricter than the tester's script, but **only with `bootstrap_for_adoption`**. It does not cover [RUNBOOK-6](bugs/runbook-6.md) with default settings. |
