@@ -20,4 +20,6 @@ shown as 0.00000 equals 0. Arithmetic on a view's quotient can now overflow from
 both. `SUM(DISTINCT)` and `AVG(DISTINCT)` tell quotients apart by their guard digits. The variance of a quotient is computed on the coordinator.
 The record's other points are differences that docs/sql.md lists.
 
+**Remains.** Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668.
+
 **Test.** `quotients.test`, and `GeneratedQueryTest.agreesWithDuckDbInSpecialForms`, which was expected to fail before.

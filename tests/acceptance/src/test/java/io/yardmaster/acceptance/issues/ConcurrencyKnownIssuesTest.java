@@ -38,6 +38,8 @@ class ConcurrencyKnownIssuesTest {
     try (var _ = new RepeatedRequests(8, Duration.ofMillis(50), failedLogin)) {
       Polling.requireWithin(TIMEOUT, "300 failed logins", () -> failureCount.get() > 300);
       for (int attempt = 0; attempt < 50; attempt++) {
+        // Without a delay, all attempts fit between a refill and the next failed login.
+        Polling.sleep(Duration.ofMillis(20));
         assertCorrectBehavior(
             () ->
                 assertThat(database.withOwnUser("correct").trySql("SELECT 1"))
