@@ -14,7 +14,6 @@ import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.StorageClient;
-import io.yardmaster.rpc.TrafficClass;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -200,11 +199,9 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
     if (!image.nodes().containsKey(nodeId)) {
       return;
     }
-    // On the master, heartbeats that the node cannot finish would delay a probe on their
-    // connection.
     var _ =
         reachability
-            .sendProbe(image, nodeId, TrafficClass.QUERY)
+            .sendProbe(image, nodeId)
             .whenCompleteAsync(
                 (reply, failure) -> {
                   if (failure == null

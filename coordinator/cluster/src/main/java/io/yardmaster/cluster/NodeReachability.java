@@ -73,10 +73,10 @@ final class NodeReachability {
     return isolated;
   }
 
-  CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId, TrafficClass trafficClass) {
+  CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
     return storageClient.call(
         image.getNode(nodeId).getAddress(),
-        trafficClass,
+        TrafficClass.PROBE,
         image.newRequest(nodeId).setGetReplicas(PROBE).build(),
         TIMEOUT);
   }
@@ -96,10 +96,7 @@ final class NodeReachability {
     }
     Map<Long, CompletableFuture<Boolean>> results =
         Maps.toMap(
-            nodeIds,
-            nodeId ->
-                sendProbe(image, nodeId, TrafficClass.HEARTBEAT)
-                    .handle((_, failure) -> failure == null));
+            nodeIds, nodeId -> sendProbe(image, nodeId).handle((_, failure) -> failure == null));
     var _ =
         CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
             .thenRunAsync(() -> finishRound(image, results, liveNodeIds.size()), loop);

@@ -6,6 +6,8 @@ package io.yardmaster.rpc;
  */
 public enum TrafficClass {
   HEARTBEAT(IoThread.HEARTBEAT),
+  /** Padded probes, which would block the heartbeats on a link that loses large packets. */
+  PROBE(IoThread.HEARTBEAT),
   ORDER(IoThread.NODE_ORDERS),
   WRITE(IoThread.NODE_ORDERS),
   QUERY(IoThread.SHARED);

@@ -224,8 +224,7 @@ public final class CoordinatorMonitor {
                 address ->
                     !address.equals(ownAddress)
                         && getStatus(address).getAlive()
-                        && getStatus(address).getReachesDeadNodes()
-                        && (areMostNodesDead || reachesMoreNodes(address)))
+                        && reachesMoreNodes(getStatus(address), areMostNodesDead))
             .findFirst();
     isolatedCheckCount = successor.isPresent() ? isolatedCheckCount + 1 : 0;
     if (isolatedCheckCount
@@ -237,8 +236,14 @@ public final class CoordinatorMonitor {
     }
   }
 
-  /** A dead node that answers the master's own probe would be dead for a successor too. */
-  private boolean reachesMoreNodes(String address) {
-    return !getStatus(address).getMissesLiveNodes() && !getStatus(ownAddress).getReachesDeadNodes();
+  private boolean reachesMoreNodes(CoordinatorStatus voter, boolean areMostNodesDead) {
+    if (areMostNodesDead) {
+      return voter.getReachesDeadNodes();
+    }
+    CoordinatorStatus master = getStatus(ownAddress);
+    // A dead node that answers the master's own probe would be dead for a successor too.
+    return !voter.getMissesLiveNodes()
+        && (master.getMissesLiveNodes()
+            || (voter.getReachesDeadNodes() && !master.getReachesDeadNodes()));
   }
 }

@@ -199,7 +199,7 @@ public final class NettyTransport implements StorageClient, PeerClient, PeerServ
   }
 
   private CallQueue<Frame> createStorageQueue(String address, TrafficClass trafficClass) {
-    boolean heartbeat = trafficClass == TrafficClass.HEARTBEAT;
+    boolean heartbeat = trafficClass.getThread() == IoThread.HEARTBEAT;
     return new CallQueue<>(
         new Connector(
             address,

@@ -168,12 +168,17 @@ public final class SimulatedCluster implements NodeHost.Peers {
     NodeHost node = getNode(address);
     Supplier<CompletableFuture<Reply>> handler =
         () ->
-            node.handleRequest(request)
-                .thenApply(
+            (getNetwork()
+                        .filterBySize(new Network.Link(caller.getAddress(), address), request)
+                        .isDone()
+                    ? node.handleRequest(request)
+                    : new CompletableFuture<Reply>())
+                .thenCompose(
                     reply -> {
                       scheduler.traceEvent(caller, "->", node, request, "=>", reply);
                       checker.checkReply(request, reply);
-                      return reply;
+                      return getNetwork()
+                          .filterBySize(new Network.Link(address, caller.getAddress()), reply);
                     });
     if (network.drawFault()) {
       scheduler.schedule(

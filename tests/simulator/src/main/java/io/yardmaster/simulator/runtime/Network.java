@@ -2,10 +2,12 @@ package io.yardmaster.simulator.runtime;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Delays every message, so that messages overtake each other, and loses or duplicates some. */
 public final class Network {
@@ -16,6 +18,7 @@ public final class Network {
   private final Multiset<Link> blockedLinks = HashMultiset.create();
   private final Multiset<String> slowAddresses = HashMultiset.create();
   private final Map<Link, Duration> delaysByLink = new HashMap<>();
+  private final Map<Link, Integer> maxBytesByLink = new HashMap<>();
   private double faultProbability;
 
   /** One direction between two addresses. */
@@ -45,6 +48,19 @@ public final class Network {
   /** Adds {@code delay} to every later message on {@code link}. */
   public void delayLink(Link link, Duration delay) {
     delaysByLink.put(link, delay);
+  }
+
+  /** Loses every later storage message above {@code maxBytes}, as a wrong MTU would. */
+  public void limitMessageSize(Link link, int maxBytes) {
+    maxBytesByLink.put(link, maxBytes);
+  }
+
+  /** The result never completes if {@code message} is too large for {@code link}. */
+  public <T extends MessageLite> CompletableFuture<T> filterBySize(Link link, T message) {
+    Integer maxBytes = maxBytesByLink.get(link);
+    return maxBytes != null && message.getSerializedSize() > maxBytes
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(message);
   }
 
   public boolean areConnected(String first, String second) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads and repair make progress while a fault lasts, with one to five replicas. */
 class PersistentFaultTest extends ScriptedFixture {
@@ -60,6 +61,30 @@ class PersistentFaultTest extends ScriptedFixture {
       scheduler.runFor(Duration.ofSeconds(1));
       assertThat(cluster.getMaster()).isSameAs(successor);
     }
+  }
+
+  @Test
+  void masterThatLosesLargeRequestsHandsOver() {
+    createLoadedTable(3);
+    CoordinatorHost master = cluster.getMaster();
+    voters.forEach(node -> limitMessageSize(master, node));
+
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getMaster()).isNotSameAs(master);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-18: the reply to a probe is small, so lost large replies go unnoticed",
+      withExceptions = AssertionError.class)
+  void reportsCoordinatorThatLosesLargeReplies() {
+    createLoadedTable(3);
+    voters.forEach(node -> limitMessageSize(node, cluster.getCoordinators().getLast()));
+
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(getRepairStatus().getAlertsList()).isNotEmpty();
   }
 
   @Test
@@ -430,5 +455,11 @@ class PersistentFaultTest extends ScriptedFixture {
     getResult(getServices().context().master().commitPrecommitted(txnId, STEP));
     assertThat(getPartition().committedVersion()).isGreaterThan(getPartition().visibleVersion());
     return txnId;
+  }
+
+  private void limitMessageSize(Host source, Host destination) {
+    cluster
+        .getNetwork()
+        .limitMessageSize(new Network.Link(source.getAddress(), destination.getAddress()), 1_400);
   }
 }
