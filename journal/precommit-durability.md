@@ -36,7 +36,7 @@ visible, aborts it, or closes the id block of a load that is still open. No fail
 
 **Its table is not in the catalog.** No statement, grant or plan can name it, and creating a backup invalidates no plan.
 
-**It starts on the nodes of the load's first tablet,** with that tablet's replication factor. So it has a live majority whenever
+**It starts on the nodes of a random tablet of the load's first partition,** with that tablet's replication factor. So it has a live majority whenever
 the load has, also with one or two nodes, or with one of three dead.
 
 **It outlives the commit.** If the last staged copy is lost before the version is visible, repair restages one, and

@@ -7,7 +7,7 @@
 - **Fix.** At feature level 3 the load also publishes its write requests in a hidden partition, which lasts until the load is visible or
   aborted. Repair repeats them to each replica that lacks the rowset. [precommit-durability.md](../precommit-durability.md) has the design.
   Moves and decommissioning therefore no longer wait for a second phase, which was part of RC5.
-- **Cost.** A staged two-phase load writes about 2.3 times the bytes, since the backup is in Base64. The nodes of its first tablet hold the whole
+- **Cost.** A staged two-phase load writes about 2.3 times the bytes, since the backup is in Base64. The nodes of one tablet hold the whole
   backup. Its first phase waits for four more journal records, and for the backup's creation, write and publish. Other loads are unaffected.
   These figures follow from the design; the latency was not measured. Snapshots and manifests of version 3 have a new field.
 - **Test.** `PrecommitRepairTest` on real nodes, whose first case was the expected failure before. `PrecommitBackupTest`,

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,10 +52,10 @@ final class PrecommitBackupWriter {
   }
 
   /** Queues an item of the load. The first one starts the creation of the backup. */
-  void addItem(long partitionId, int bucket, WriteItem item) {
+  void addItem(long partitionId, int bucketCount, WriteItem item) {
     messages.add(new QueuedMessage(item.getTabletId(), item));
     if (target == null) {
-      target = createTarget(partitionId, bucket);
+      target = createTarget(partitionId, bucketCount);
     }
   }
 
@@ -78,7 +79,9 @@ final class PrecommitBackupWriter {
     }
   }
 
-  private CompletableFuture<Target> createTarget(long partitionId, int bucket) {
+  /** Spreads backups over the partition's tablets, each of which the load needs to be available. */
+  private CompletableFuture<Target> createTarget(long partitionId, int bucketCount) {
+    int bucket = Math.floorMod(HashCommon.murmurHash3(txnId), bucketCount);
     Command.Builder command = Command.newBuilder();
     command
         .getCreatePrecommitBackupBuilder()

@@ -93,8 +93,8 @@ final class TabletWrite {
     return partitionId;
   }
 
-  int getBucket() {
-    return bucket;
+  int getBucketCount() {
+    return layout.getBucketCount();
   }
 
   List<ReplicaWrite> getReplicas() {

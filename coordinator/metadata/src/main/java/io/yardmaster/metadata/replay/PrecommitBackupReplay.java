@@ -65,7 +65,7 @@ record PrecommitBackupReplay(MetadataDelta delta) {
     }
   }
 
-  /** On the nodes of a written tablet, the backup has a live majority whenever the load has. */
+  /** On nodes of a written partition, the backup has a live majority whenever the load has. */
   private TabletLayout copyPlacement(TabletLayout source, int bucket) {
     Tablet tablet = source.getTablet(bucket);
     long tabletId = delta.allocateIds(1);

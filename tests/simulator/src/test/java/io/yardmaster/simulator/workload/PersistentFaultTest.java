@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -256,6 +257,24 @@ class PersistentFaultTest extends ScriptedFixture {
     createTableOnExistingNodes(3, /* bucketCount= */ 1);
 
     assertThat(listVoterHosts()).contains(nodes.get(2), nodes.getLast());
+  }
+
+  @Test
+  void spreadsBackupsOverAllNodesOfPartition() {
+    List<NodeHost> nodes = Stream.generate(this::addNode).limit(9).toList();
+    createTableOnExistingNodes(3, /* bucketCount= */ 36);
+
+    for (int index = 0; index < 30; index++) {
+      var _ = loadRow(/* twoPhase= */ true);
+    }
+
+    assertThat(nodes)
+        .allMatch(
+            node ->
+                node.getModel().getReplicas().stream()
+                    .anyMatch(
+                        replica ->
+                            replica.getDefinition().getTableId() == PrecommitBackups.TABLE_ID));
   }
 
   @Test

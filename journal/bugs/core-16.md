@@ -1,0 +1,9 @@
+# CORE-16: all backups of a table's pre-commits filled the same three nodes
+
+- **Found by** an independent tester (a model) of the fix for [RA2](ra2.md).
+- **Symptom.** On nine nodes, pre-commits got `DISK_FULL` while six nodes were mostly empty.
+- **Cause.** A backup got the nodes of the load's first tablet, which is nearly always bucket 0.
+- **Fix.** A hash of the `txn_id` selects the bucket.
+- **Cost.** None.
+- **Test.** `PersistentFaultTest.spreadsBackupsOverAllNodesOfPartition`, which was not seen failing.
+- **Remains.** The choice ignores free space, one backup is never split, and rebalancing moves none.
