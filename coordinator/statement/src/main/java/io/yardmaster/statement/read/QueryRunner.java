@@ -28,7 +28,9 @@ import io.yardmaster.statement.session.ResultSink;
 import io.yardmaster.statement.session.StatementContext;
 import io.yardmaster.statement.session.StatementResult;
 import io.yardmaster.statement.session.SystemVariables;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and runs queries on behalf of statements. Thread-safe. */
@@ -115,7 +117,10 @@ public final class QueryRunner {
             context.getVariables().isEnabled(SystemVariables.ENABLE_RESULT_CACHE),
             context.getVariables().getInteger(SystemVariables.EXEC_MEM_LIMIT));
     QueryResult result = executor.execute(plan.root(), context.getImageWithoutBarrier(), options);
-    context.runOnCancellation(result::cancel);
+    // A statement may run a query for each partition, and must not retain the closed ones.
+    WeakReference<QueryResult> reference = new WeakReference<>(result);
+    context.runOnCancellation(
+        () -> Optional.ofNullable(reference.get()).ifPresent(QueryResult::cancel));
     context.getTrace().setQuery(plan.root(), result);
     return result;
   }
