@@ -10,3 +10,5 @@
 - **Test.** `RepairProgressTest.keepsSmallerDiskNearWatermark`.
 - **Remains.** The later size of a new partition is unknown, so loads can still take a small disk above the watermark. It is then
   relieved.
+
+**Remains.** In one run of the tester's script on an overloaded machine, replicas still moved to and from the small disk for 42 s, and it reached 95.6%.

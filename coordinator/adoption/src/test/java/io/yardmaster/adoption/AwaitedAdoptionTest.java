@@ -15,7 +15,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AwaitedAdoptionTest {
   @Test
@@ -56,6 +58,18 @@ class AwaitedAdoptionTest {
           "a load",
           () -> fixture.loadRows("scans", "first", rows).path("Status").asText().equals("Success"));
       assertThat(fetchStatusCode(root, "GET", "/api/ready")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "RUNBOOK-6: without bootstrap_for_adoption, a cluster is ready before its adoption",
+      withExceptions = AssertionError.class)
+  void isNotReadyBeforeAdoptionWithDefaultSettings() throws IOException, InterruptedException {
+    try (CutOverFixture fixture =
+        new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3))) {
+      assertThat(fetchStatusCode(fixture.getClient(), "GET", "/api/ready")).isEqualTo(503);
     }
   }
 

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that cannot see each other's rows conflict if, and only if, they share keys. */
 class KeyConflictTest {
@@ -77,6 +79,27 @@ class KeyConflictTest {
     assertThat(commitAcceptedLoads(database, replies)).startsWith("").endsWith("CONFLICT");
     assertThat(commitAcceptedLoads(database, harmlessReplies)).containsOnly("");
     assertThat(database.executeSql("SELECT * FROM files")).hasSize(2);
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "WRITES-23: the size of a full row is not added to pre-committed partial updates",
+      withExceptions = KnownIssueError.class)
+  void keepsRowReadableThatPrecommitsAndFullRowFill() {
+    IssueDatabase database = createFiles("UNIQUE", "");
+    List<JsonNode> replies =
+        IntStream.range(0, 12).mapToObj(index -> precommitLongValue(database, 1, index)).toList();
+
+    var _ =
+        database.sendLoad(
+            "files", "1" + ("," + LONG_VALUE).repeat(5), "columns:k,c12,c13,c14,c15,c16");
+
+    assertThat(commitAcceptedLoads(database, replies)).containsOnly("");
+    KnownIssueError.assertCorrectBehavior(
+        () ->
+            assertThat(database.trySql("SELECT * FROM files").getFirst().length())
+                .isGreaterThan(12 * LONG_VALUE.length()));
   }
 
   @Test
