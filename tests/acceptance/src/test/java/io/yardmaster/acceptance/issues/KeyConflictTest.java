@@ -92,8 +92,9 @@ class KeyConflictTest {
         IntStream.range(0, 12).mapToObj(index -> precommitLongValue(database, 1, index)).toList();
 
     var _ =
-        database.sendLoad(
-            "files", "1" + ("," + LONG_VALUE).repeat(5), "columns:k,c12,c13,c14,c15,c16");
+        database.trySql(
+            "INSERT INTO files (k, c12, c13, c14, c15, c16) VALUES (1%s)"
+                .formatted(", repeat('x', 1000000)".repeat(5)));
 
     assertThat(commitAcceptedLoads(database, replies)).containsOnly("");
     KnownIssueError.assertCorrectBehavior(
