@@ -108,5 +108,6 @@ safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs)
 - [Faults on real processes](fault-harness.md)
 - [The target profile and power loss, on real machines](target-profile.md)
 - [Soaks with random faults](soak.md)
+- [Checking the corrections at scale](verification-of-corrections.md)
 - [An independent check of the promises](promise-check.md)
 - [A review of the checks that were changed after a failure](loosened-checks.md)

@@ -11,4 +11,5 @@
 - **Remains.** The later size of a new partition is unknown, so loads can still take a small disk above the watermark. It is then
   relieved.
 
-**Remains.** In one run of the tester's script on an overloaded machine, replicas still moved to and from the small disk for 42 s, and it reached 95.6%.
+**Remains.** The tester's script passed once on 50edf47d, and failed on 957b7a1d and d9ba5001, all on a busy machine: the small disk reached 95.6%, and once replicas
+still moved after 42 s. Whether a later change caused that is not known.
