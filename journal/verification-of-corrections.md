@@ -6,6 +6,7 @@ All runs were on a 32-core VM, most of them side by side. The [soak](bugs/rc17.m
 |---|---|---|
 | 31,000 simulator seeds, from 310,001 and from 320,001 | fe90d420 | No violation. |
 | Power loss of three voters and nine nodes at once, three times, under 32 senders. Twice the watermarks were deleted too. | d9ba5001 | Ready after 9 s without an operator. All 8,003 loads were stored once, including 312 open pre-commits, 32 of them staged. |
+| The promise check | d9ba5001 | 13 of 14 parts passed; `refusals` found [CORE-19](bugs/core-19.md). |
 | `random-faults` on `customer`, 360 s, seed 3201 | d9ba5001 | **No verdict**, see below. |
 
 ## 300 nodes under faults
