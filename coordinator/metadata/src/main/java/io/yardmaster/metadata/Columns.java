@@ -11,6 +11,9 @@ public final class Columns {
   /** The limit of the strings that writes with long values may leave in one stored row. */
   public static final int MAX_CHECKED_STRING_BYTES = 12 << 20;
 
+  /** The limit of one written row, which must fit a protocol frame with a full chunk (N4). */
+  public static final int MAX_WRITTEN_STRING_BYTES = 6 << 20;
+
   private Columns() {}
 
   /** Returns whether nodes would store a wrong value if a partial update omits it for a new key. */

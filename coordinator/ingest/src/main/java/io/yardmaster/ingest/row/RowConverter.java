@@ -11,6 +11,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.transaction.WriteSchema;
+import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.TableDefinition;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a load's input columns into the columns that it writes, with defaults for the others. */
 public final class RowConverter {
-  /** One row must fit a protocol frame together with a full chunk (N4). */
-  private static final int MAX_STRING_BYTES_PER_ROW = 6 << 20;
-
   private final LoadRequest request;
   private final TableDefinition table;
   private final Instant startTime;
@@ -148,9 +146,9 @@ public final class RowConverter {
     for (Vector vector : vectors) {
       for (int row = 0; Types.isString(vector.getType()) && row < rowCount; row++) {
         byteCounts[row] += vector.getStringLength(row);
-        if (byteCounts[row] > MAX_STRING_BYTES_PER_ROW) {
+        if (byteCounts[row] > Columns.MAX_WRITTEN_STRING_BYTES) {
           selection.rejectRow(
-              row, "the row's strings exceed " + MAX_STRING_BYTES_PER_ROW + " bytes");
+              row, "the row's strings exceed " + Columns.MAX_WRITTEN_STRING_BYTES + " bytes");
         }
       }
     }

@@ -1,7 +1,6 @@
 package io.yardmaster.master.transaction;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.Columns;
@@ -12,6 +11,8 @@ import io.yardmaster.metadata.proto.LoadKeys.EnlargedRow;
 import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import io.yardmaster.protocol.KeyModel;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -115,33 +116,67 @@ final class KeyConflicts {
         .filter(other -> !other.getLabel().equals(label.getLabel()))
         .flatMap(other -> other.getKeys().getEnlargedRowsList().stream())
         .forEach(row -> otherRowsByKeyHash.put(row.getKeyHash(), row));
+    boolean hasFullRows =
+        term.getImage()
+            .catalog()
+            .findTable(commit.getTableId())
+            .filter(table -> table.definition().getKeyModel() == KeyModel.UNIQUE)
+            .isPresent();
     return label.getKeys().getEnlargedRowsList().stream()
         .anyMatch(
             row ->
-                computeMaxStringBytes(row, otherRowsByKeyHash) > Columns.MAX_CHECKED_STRING_BYTES);
+                computeMaxStringBytes(row, findRowsOfSameKey(row, otherRowsByKeyHash), hasFullRows)
+                    > Columns.MAX_CHECKED_STRING_BYTES);
   }
 
+  private static Collection<EnlargedRow> findRowsOfSameKey(
+      EnlargedRow row, ListMultimap<Long, EnlargedRow> rowsByKeyHash) {
+    return row.getKeyHash() == ANY_KEY_HASH
+        ? rowsByKeyHash.values()
+        : Stream.of(row.getKeyHash(), ANY_KEY_HASH)
+            .flatMap(keyHash -> rowsByKeyHash.get(keyHash).stream())
+            .toList();
+  }
+
+  /**
+   * Full rows are not tracked, so with {@code hasFullRows} one of the maximum size may have
+   * replaced the row that the lookup read. Together with a single update it always fits.
+   */
   private static long computeMaxStringBytes(
-      EnlargedRow row, ListMultimap<Long, EnlargedRow> otherRowsByKeyHash) {
-    boolean coversAllKeys = row.getKeyHash() == ANY_KEY_HASH;
-    Map<Integer, Integer> addedBytesByColumnId = new HashMap<>();
-    for (EnlargedRow other :
-        coversAllKeys
-            ? otherRowsByKeyHash.values()
-            : Iterables.concat(
-                otherRowsByKeyHash.get(row.getKeyHash()), otherRowsByKeyHash.get(ANY_KEY_HASH))) {
-      other
-          .getWrittenBytesByColumnIdMap()
-          .forEach(
-              (columnId, byteCount) -> {
-                int countedBytes =
-                    coversAllKeys ? 0 : row.getWrittenBytesByColumnIdOrDefault(columnId, 0);
-                addedBytesByColumnId.merge(
-                    columnId, Math.max(0, byteCount - countedBytes), Math::max);
-              });
+      EnlargedRow row, Collection<EnlargedRow> otherRows, boolean hasFullRows) {
+    Map<Integer, Integer> writtenBytes = row.getWrittenBytesByColumnIdMap();
+    long bytesWithStoredRow =
+        row.getStringBytes()
+            + computeAddedBytes(
+                row.getKeyHash() == ANY_KEY_HASH ? Map.of() : writtenBytes, otherRows);
+    if (!hasFullRows || otherRows.isEmpty()) {
+      return bytesWithStoredRow;
     }
-    return row.getStringBytes()
-        + addedBytesByColumnId.values().stream().mapToLong(Integer::longValue).sum();
+    long bytesWithFullRow =
+        Columns.MAX_WRITTEN_STRING_BYTES
+            + sumBytes(writtenBytes)
+            + computeAddedBytes(writtenBytes, otherRows);
+    return Math.max(bytesWithStoredRow, bytesWithFullRow);
+  }
+
+  /** Returns by how much the longest values of {@code rows} exceed the counted ones in total. */
+  private static long computeAddedBytes(
+      Map<Integer, Integer> countedBytesByColumnId, Collection<EnlargedRow> rows) {
+    Map<Integer, Integer> addedBytesByColumnId = new HashMap<>();
+    for (EnlargedRow row : rows) {
+      row.getWrittenBytesByColumnIdMap()
+          .forEach(
+              (columnId, byteCount) ->
+                  addedBytesByColumnId.merge(
+                      columnId,
+                      Math.max(0, byteCount - countedBytesByColumnId.getOrDefault(columnId, 0)),
+                      Math::max));
+    }
+    return sumBytes(addedBytesByColumnId);
+  }
+
+  private static long sumBytes(Map<Integer, Integer> bytesByColumnId) {
+    return bytesByColumnId.values().stream().mapToLong(Integer::longValue).sum();
   }
 
   private static boolean mayDeleteRequiredKey(Commit deletion, Commit update) {

@@ -5,13 +5,13 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.joinRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that cannot see each other's rows conflict if, and only if, they share keys. */
 class KeyConflictTest {
@@ -82,25 +82,21 @@ class KeyConflictTest {
   }
 
   @Test
-  @Tag("long")
-  @ExpectedToFail(
-      value = "WRITES-23: the size of a full row is not added to pre-committed partial updates",
-      withExceptions = KnownIssueError.class)
   void keepsRowReadableThatPrecommitsAndFullRowFill() {
     IssueDatabase database = createFiles("UNIQUE", "");
     List<JsonNode> replies =
         IntStream.range(0, 12).mapToObj(index -> precommitLongValue(database, 1, index)).toList();
 
-    var _ =
-        database.trySql(
-            "INSERT INTO files (k, c12, c13, c14, c15, c16) VALUES (1%s)"
-                .formatted(", repeat('x', 1000000)".repeat(5)));
+    database.executeSql(
+        "INSERT INTO files (k, c12, c13, c14, c15, c16) VALUES (1%s)"
+            .formatted(", repeat('x', 1000000)".repeat(5)));
+    List<String> errorCodes = commitAcceptedLoads(database, replies);
 
-    assertThat(commitAcceptedLoads(database, replies)).containsOnly("");
-    KnownIssueError.assertCorrectBehavior(
-        () ->
-            assertThat(database.trySql("SELECT * FROM files").getFirst().length())
-                .isGreaterThan(12 * LONG_VALUE.length()));
+    int acceptedCount = Collections.frequency(errorCodes, "");
+    assertThat(errorCodes).isSubsetOf("", "CONFLICT");
+    assertThat(acceptedCount).isGreaterThanOrEqualTo(6);
+    assertThat(CharMatcher.is('x').countIn(database.executeSql("SELECT * FROM files").getFirst()))
+        .isEqualTo((acceptedCount + 5) * LONG_VALUE.length());
   }
 
   @Test
