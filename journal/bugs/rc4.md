@@ -11,9 +11,7 @@ first without and then under the hold, and commits if the checksums of the resul
 
 **Test.** `SlowUpdateTest`, which is tagged `long`.
 
-**Failed attempts for large predicates.** A DELETE with 60,000 values fails on an overloaded machine if partitions are added continuously, probably because its
-retry scans each new one during the hold. Compiling the condition only once made no measurable difference. With four slow attempts it still failed.
- Both changes were withdrawn.
+A DELETE with a long list had [another cause](delete-list-conflict.md).
 
 **What remains.** It still fails if reading the changed partitions takes over 2 s; with a join or subquery, the whole query counts
 (`WriteKnownIssuesTest.updatesSlowPartitionBesideLoadsOfOtherKeys`). The frozen protocol cannot scan only the rows that changed between two versions,

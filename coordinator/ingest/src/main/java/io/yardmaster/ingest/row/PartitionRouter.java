@@ -111,6 +111,12 @@ public final class PartitionRouter {
             table.definition().getPartitioning().getColumnIdsList().stream()
                 .map(table::getColumnIndex)
                 .toList());
+    return groupByPartitionKeys(table, laterTable, partitionNames, keys, rows);
+  }
+
+  /** Like {@link #groupByExistingPartition}, for rows whose partition columns are {@code keys}. */
+  public static Map<Long, Batch> groupByPartitionKeys(
+      Table table, Table laterTable, List<String> partitionNames, Batch keys, Batch rows) {
     LongSet namedIds = new LongOpenHashSet(0);
     partitionNames.forEach(name -> namedIds.add(table.getPartition(name).id()));
     Map<Long, IntArrayList> rowsByPartition = new TreeMap<>();

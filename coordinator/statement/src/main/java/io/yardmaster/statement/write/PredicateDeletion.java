@@ -66,11 +66,14 @@ final class PredicateDeletion {
     boolean isSmall =
         bytes.values().stream()
             .allMatch(byteCount -> byteCount <= MAX_UNREAD_FRACTION * budget.getMaxBytes());
-    if (!isSmall || !tryReserveBytes(bytes, halfBytes)) {
+    boolean hasMarkers = table.definition().getKeyModel() == KeyModel.UNIQUE;
+    boolean isReserved = isSmall && tryReserveBytes(bytes, halfBytes);
+    for (boolean rescansAll = false; !isReserved; rescansAll = true) {
+      PredicateNarrower narrower =
+          narrowers.computeIfAbsent(
+              predicate, _ -> new PredicateNarrower(context, queries, predicate));
       Map<Long, TabletPredicates> narrowed =
-          narrowers
-              .computeIfAbsent(predicate, _ -> new PredicateNarrower(context, queries, predicate))
-              .narrowPredicate(partitions, filter);
+          narrower.narrowPredicate(partitions, filter, rescansAll);
       partitions.stream()
           .filter(partition -> narrowed.containsKey(partition.id()))
           .map(partition -> PartitionSelector.createVersion(partition, partition.visibleVersion()))
@@ -78,8 +81,12 @@ final class PredicateDeletion {
       predicates.putAll(narrowed);
       predicates.values().removeIf(TabletPredicates::isEmpty);
       bytes = PredicateBudget.estimateBytesByNodeId(predicates, context.getImage());
-      boolean hasMarkers = table.definition().getKeyModel() == KeyModel.UNIQUE;
-      if (!tryReserveBytes(bytes, hasMarkers ? halfBytes : budget.getMaxBytes())) {
+      isReserved = tryReserveBytes(bytes, hasMarkers ? halfBytes : budget.getMaxBytes());
+      // Changed partitions that are slow to read have kept the whole predicate so far.
+      if (!isReserved
+          && (hasMarkers
+              || rescansAll
+              || partitions.stream().noneMatch(narrower::hasOutdatedResult))) {
         return Optional.empty();
       }
     }

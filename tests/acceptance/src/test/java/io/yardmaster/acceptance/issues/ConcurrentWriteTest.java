@@ -39,7 +39,6 @@ class ConcurrentWriteTest {
         "DELETE FROM scans WHERE load_id IN (%s)"
             .formatted(joinRange(60_000, ",", Integer::toString));
     List<String> splitLoads = new ArrayList<>();
-    int conflictCount = 0;
     // The long list delays the DELETE after its snapshot, which each round tries to hit.
     for (int round = 0; round < 30 && splitLoads.isEmpty(); round++) {
       database.executeSql(
@@ -49,26 +48,18 @@ class ConcurrentWriteTest {
           "INSERT INTO scans VALUES (0, 0)");
       CompletableFuture<List<String>> outcome =
           CompletableFuture.supplyAsync(() -> database.trySql(deletion));
-      int loadId = 1;
-      for (; !outcome.isDone(); loadId++) {
+      for (int loadId = 1; !outcome.isDone(); loadId++) {
         database.executeSql(
             "ALTER TABLE scans ADD PARTITION p%1$d VALUES IN (%1$d)".formatted(loadId),
             "INSERT INTO scans VALUES (0, %1$d), (%1$d, %1$d)".formatted(loadId));
       }
-      if (!outcome.join().isEmpty()) {
-        // A retry that outlasts its hold fails (RC4), and must then delete no row.
-        assertThat(outcome.join()).singleElement().asString().startsWith("ERROR 1213");
-        assertThat(database.executeSql("SELECT count(*) FROM scans"))
-            .containsExactly(String.valueOf(2 * loadId - 1));
-        conflictCount++;
-        continue;
-      }
+      assertThat(outcome.join()).isEmpty();
+      assertThat(database.executeSql("SELECT * FROM scans WHERE load_id = 0")).isEmpty();
       splitLoads.addAll(
           database.executeSql("SELECT load_id FROM scans GROUP BY 1 HAVING count(*) = 1"));
     }
 
     assertThat(splitLoads).isEmpty();
-    assertThat(conflictCount).isLessThan(15);
   }
 
   @Test

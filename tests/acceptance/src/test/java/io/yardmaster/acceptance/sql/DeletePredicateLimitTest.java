@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
+import io.yardmaster.cli.cluster.MemberProcess;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,39 @@ class DeletePredicateLimitTest {
 
     assertThat(countRows("id BETWEEN 400 AND 1099")).isOne();
     assertThat(countRows("TRUE")).isEqualTo(ROW_COUNT - 699);
+  }
+
+  /** The long list is negated, so only the tablets with a match can be left out. */
+  @Test
+  void storesNegatedListOnlyInTabletsWithMatches() {
+    createTable(
+        "DUPLICATE KEY(id) PARTITION BY RANGE(id) (FROM (0) TO (3000) INTERVAL 100)",
+        "HASH(url) BUCKETS 4");
+
+    client.executeSql(createDelete(1, 499).replace(" IN ", " NOT IN ") + " AND id < 500");
+
+    assertThat(countRows("id IN (0, 499)")).isZero();
+    assertThat(countRows("TRUE")).isEqualTo(ROW_COUNT - 2);
+  }
+
+  @Test
+  @Tag("long")
+  void readsSlowPartitionAgainIfTheWholePredicateDoesNotFit() {
+    createTable("DUPLICATE KEY(id)", "HASH(id) BUCKETS 16");
+    MemberProcess node =
+        CLUSTER.getCluster().getProcess(CLUSTER.getCluster().getNodes().getFirst());
+
+    // The pause makes the first scan slow, and the loads invalidate it.
+    node.pause();
+    CompletableFuture<?> deletion =
+        CompletableFuture.runAsync(() -> client.executeSql(createDelete(0, 1_000)));
+    CompletableFuture.delayedExecutor(1_500, TimeUnit.MILLISECONDS).execute(node::resume);
+    while (!deletion.isDone()) {
+      client.executeSql("INSERT INTO d.visits VALUES (-1, '', 1)");
+    }
+    deletion.join();
+
+    assertThat(countRows("id >= 0")).isEqualTo(ROW_COUNT - 1_000);
   }
 
   @Test
