@@ -44,6 +44,10 @@ public final class Admission {
   private final MeterRegistry registry;
   private final Map<MemoryShare, Budget> memory;
   private final FairShare<String> readers = new FairShare<>("user", /* multipleOfFreeAmount= */ 1);
+  private final FairShare<String> statementUsers =
+      new FairShare<>("user", /* multipleOfFreeAmount= */ 15);
+  private final FairShare<Integer> statementConnections =
+      new FairShare<>("connectionId", /* multipleOfFreeAmount= */ 3);
   private final SpillSpace spillSpace;
   private final CpuRateLimiter cpuRateLimiter;
   private final ScanPacer scanPacer;
@@ -83,6 +87,14 @@ public final class Admission {
   /** Returns an empty reservation in {@link MemoryShare#UNREAD_RESULTS}. */
   public Reservation createUnreadResultReservation(String user) {
     return new Reservation(getMemory(MemoryShare.UNREAD_RESULTS), readers.getOwner(user));
+  }
+
+  /** Returns an empty reservation in {@link MemoryShare#SESSION_STATE}. */
+  public Reservation createPreparedStatementReservation(String user, int connectionId) {
+    return new Reservation(
+        getMemory(MemoryShare.SESSION_STATE),
+        statementConnections.getOwner(connectionId),
+        statementUsers.getOwner(user));
   }
 
   public SpillSpace getSpillSpace() {

@@ -4,7 +4,7 @@ import static io.yardmaster.statement.support.Errors.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.TextMemory;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.planner.plan.ResultColumn;
@@ -201,7 +201,9 @@ final class CommandProcessor implements AutoCloseable {
 
   private void executeIntoCursor(StatementRequest request, PreparedStatement statement) {
     ResponseWriter.CursorResponse response =
-        responses.new CursorResponse(statement.openCursor(resources.admission()));
+        responses
+        .new CursorResponse(
+            statement.openCursor(resources.admission().getSpillSpace(), createReservation()));
     boolean isOpen = false;
     try {
       isOpen = response.finishResponse(runStatement(request, response), getStatus());
@@ -268,12 +270,16 @@ final class CommandProcessor implements AutoCloseable {
     List<ResultColumn> columns = session.describeStatement(text);
     preparedStatements.put(
         ++lastStatementId,
-        new PreparedStatement(
-            text,
-            session.getState().getDatabase(),
-            resources.admission().getMemory(MemoryShare.SESSION_STATE)));
+        new PreparedStatement(text, session.getState().getDatabase(), createReservation()));
     updateMaxPreparedLength();
     responses.writePrepareOk(lastStatementId, text.parameterCount(), columns, getStatus());
+  }
+
+  private Reservation createReservation() {
+    Session state = session.getState();
+    return resources
+        .admission()
+        .createPreparedStatementReservation(state.getIdentity().user(), state.getConnectionId());
   }
 
   private PreparedStatement getPreparedStatement(int statementId) {

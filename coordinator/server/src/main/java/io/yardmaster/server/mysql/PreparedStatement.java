@@ -4,8 +4,8 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.yardmaster.admission.Admission;
-import io.yardmaster.admission.Budget;
+import io.yardmaster.admission.Reservation;
+import io.yardmaster.admission.SpillSpace;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.sql.SqlLimits;
 import io.yardmaster.sql.SqlText;
@@ -28,7 +28,7 @@ final class PreparedStatement implements AutoCloseable {
   private final String sql;
   private final int parameterCount;
   private final @Nullable String database;
-  private final Budget memory;
+  private final Reservation memory;
   private final Map<Integer, ByteBuf> longData = new HashMap<>();
   private int @Nullable [] parameterTypes;
   private long longDataBytes;
@@ -36,12 +36,12 @@ final class PreparedStatement implements AutoCloseable {
   private @Nullable ResultCursor cursor;
 
   /** {@code database} resolves unqualified names, even after the session has left it. */
-  PreparedStatement(SqlText text, @Nullable String database, Budget memory) {
+  PreparedStatement(SqlText text, @Nullable String database, Reservation memory) {
     this.sql = text.sql();
     this.parameterCount = text.parameterCount();
     this.database = database;
     this.memory = memory;
-    memory.reserve(getRetainedBytes());
+    memory.growTo(getRetainedBytes());
   }
 
   int getTextLength() {
@@ -67,7 +67,7 @@ final class PreparedStatement implements AutoCloseable {
           parameterCount);
       SqlLimits.checkLimit(
           "the length of the parameters", longDataBytes + byteCount, Packet.MAX_COMMAND_LENGTH);
-      memory.reserve(byteCount);
+      memory.growTo(getRetainedBytes() + longDataBytes + byteCount);
       longDataBytes += byteCount;
       longData.computeIfAbsent(parameterIndex, _ -> Unpooled.buffer(0)).writeBytes(data);
     } catch (YardmasterException e) {
@@ -86,17 +86,15 @@ final class PreparedStatement implements AutoCloseable {
   }
 
   void discardLongData() {
-    if (longDataBytes > 0) {
-      memory.release(longDataBytes);
-    }
+    memory.shrinkTo(getRetainedBytes());
     longData.clear();
     longDataBytes = 0;
     longDataFailure = null;
   }
 
-  ResultCursor openCursor(Admission admission) {
+  ResultCursor openCursor(SpillSpace spillSpace, Reservation cursorMemory) {
     closeCursor();
-    cursor = new ResultCursor(admission);
+    cursor = new ResultCursor(spillSpace, cursorMemory);
     return cursor;
   }
 
@@ -119,7 +117,7 @@ final class PreparedStatement implements AutoCloseable {
   public void close() {
     closeCursor();
     discardLongData();
-    memory.release(getRetainedBytes());
+    memory.release();
   }
 
   private List<@Nullable Object> readValues(ByteBuf payload, CharacterSet characterSet) {

@@ -3,8 +3,6 @@ package io.yardmaster.server.mysql;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.yardmaster.admission.Admission;
-import io.yardmaster.admission.MemoryShare;
 import io.yardmaster.admission.Reservation;
 import io.yardmaster.admission.SpillFile;
 import io.yardmaster.admission.SpillSpace;
@@ -30,9 +28,9 @@ final class ResultCursor implements AutoCloseable {
   /** During a fetch, the bytes from {@link #fetchedBytes} on that have been read. */
   private ByteBuf readBlock = Unpooled.EMPTY_BUFFER;
 
-  ResultCursor(Admission admission) {
-    spillSpace = admission.getSpillSpace();
-    memory = new Reservation(admission.getMemory(MemoryShare.SESSION_STATE));
+  ResultCursor(SpillSpace spillSpace, Reservation memory) {
+    this.spillSpace = spillSpace;
+    this.memory = memory;
   }
 
   void appendRow(ByteBuf row) {

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.yardmaster.admission.Admission;
 import io.yardmaster.admission.Budget;
 import io.yardmaster.admission.MemoryShare;
+import io.yardmaster.admission.Reservation;
 import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
@@ -53,7 +54,8 @@ class PacketDecodingTest {
 
     fuzzDecoder(
         (payload, random) -> {
-          try (PreparedStatement statement = new PreparedStatement(text, null, memory)) {
+          try (PreparedStatement statement =
+              new PreparedStatement(text, null, new Reservation(memory))) {
             if (random.nextInt(4) == 0) {
               statement.appendLongData(random.nextInt(3), createPayload(random));
             }
@@ -74,7 +76,8 @@ class PacketDecodingTest {
 
   @Test
   void keepsTheParameterTypesOfAnExecutionWhoseLongDataFailed() {
-    PreparedStatement statement = new PreparedStatement(SqlText.tokenize("SELECT ?"), null, memory);
+    PreparedStatement statement =
+        new PreparedStatement(SqlText.tokenize("SELECT ?"), null, new Reservation(memory));
     String bindBigint = "010800";
     String bindDouble = "010500";
     String keepTypes = "00";

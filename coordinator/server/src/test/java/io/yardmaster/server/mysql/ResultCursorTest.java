@@ -30,7 +30,10 @@ class ResultCursorTest {
             clock);
     EmbeddedChannel expectedChannel = new EmbeddedChannel();
     EmbeddedChannel actualChannel = new EmbeddedChannel();
-    try (ResultCursor cursor = new ResultCursor(admission);
+    try (ResultCursor cursor =
+            new ResultCursor(
+                admission.getSpillSpace(),
+                admission.createPreparedStatementReservation("analyst", 1));
         PacketChannel expected =
             new PacketChannel(expectedChannel, new TextMemory(admission, "analyst"));
         PacketChannel actual =

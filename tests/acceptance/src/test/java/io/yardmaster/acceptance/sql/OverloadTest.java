@@ -128,6 +128,28 @@ class OverloadTest {
   }
 
   @Test
+  void leavesSessionMemoryBesideCursorsOfOneConnection() throws SQLException {
+    String url =
+        "jdbc:mysql://%s/d?user=root&useCursorFetch=true&defaultFetchSize=1&emulateUnsupportedPstmts=false"
+            .formatted(client.mysqlAddress());
+    try (Connection leakingConnection = DriverManager.getConnection(url);
+        Connection otherConnection = DriverManager.getConnection(url)) {
+      assertThatThrownBy(() -> openCursors(leakingConnection, 1_000))
+          .hasMessageContaining("session_state");
+
+      openCursors(otherConnection, 10);
+    }
+  }
+
+  /** Each result exceeds one block of its cursor, and stays open as long as {@code connection}. */
+  private static void openCursors(Connection connection, int cursorCount) throws SQLException {
+    for (int index = 0; index < cursorCount; index++) {
+      String sql = "SELECT repeat('x', 12000) FROM numbers('number' = '3')";
+      assertThat(connection.prepareStatement(sql).executeQuery().next()).isTrue();
+    }
+  }
+
+  @Test
   void plansOnlyAsManyLargeViewsAtOnceAsFitTheHeap() {
     client.executeSql(
         "CREATE VIEW d.listed AS SELECT id FROM d.events WHERE id IN (%s)"
