@@ -16,10 +16,24 @@ Two other designs were rejected. A wider result type changes every average that 
 `1.0 / 3 * 3 = 1` false, let DISTINCT return rows that look equal, and keep a client from finding a row by the value that it read.
 
 **Cost.** The type still decides what is returned, sorted and grouped, and what equals a number without more digits: a quotient that is
-shown as 0.00000 equals 0. Arithmetic on a view's quotient can now overflow from 1e22. A query that uses both forms of a quotient computes
+shown as 0.00000 equals 0. A query that uses both forms of a quotient computes
 both. `SUM(DISTINCT)` and `AVG(DISTINCT)` tell quotients apart by their guard digits. The variance of a quotient is computed on the coordinator.
 The record's other points are differences that docs/sql.md lists.
 
-**Remains.** Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668.
+**A regression.** Guard digits leave 22 integer digits, so a view's larger average failed with error 1690 in comparisons, COALESCE, CAST and
+arithmetic. Now a guard column is NULL for such a value, and `GuardColumns` computes a row from the rounded columns, as before the fix, exactly
+if its guard digits would overflow. Of 1,700 generated queries, those that the first fix answered kept their answers.
+The test for an overflow repeats a part of the arithmetic, and the sum of such a
+column is two sums. Dropping the guard digits of wide types instead would have undone the fix for every `sum(a) / sum(b)`.
+
+**Remains.** Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668. MariaDB 10.11 rounds each
+operand to its own type, and answers 1 and 0. But for one row with `a = 2.0` it also answers 0 to `max(a / 3) = avg(a / 3)` and to
+`a / 500000 > 0.000001`, which are SQL-18 and this bug. No transitive comparison lets a quotient equal its average, and each equal the value that
+is shown, because 0.66667 would equal 0.666666667. So the rule stays.
+
+A quotient of 1e22 or more overflows if ROUND or TRUNCATE asks for more fraction digits than fit in 38, or takes their number from a column.
+It also overflows where the fallback would enlarge an expression over 24 times, as in a sum of 150 quotients. One that is too large for the scale of a
+comparison counts as the limit of that type, so it equals an operand of 38 nines.
 
 **Test.** `quotients.test`, and `GeneratedQueryTest.agreesWithDuckDbInSpecialForms`, which was expected to fail before.
+`AnswerKnownIssuesTest.comparesQuotientsTransitively` is expected to fail.

@@ -10,6 +10,7 @@ import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.engine.expression.Expr.Constant;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.GuardColumns;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.SortExpression;
 import io.yardmaster.planner.expression.WindowExpression;
@@ -68,6 +69,10 @@ public final class ExpressionConverter {
   }
 
   public RexNode toCalcite(Expr value) {
+    return convertExpanded(GuardColumns.expandPlaceholders(value));
+  }
+
+  private RexNode convertExpanded(Expr value) {
     RequestControl.checkCurrent();
     Expr expression = Quotients.selectRoundedForm(value);
     RelDataType type = TypeConverter.toCalcite(expression.type());
@@ -81,7 +86,10 @@ public final class ExpressionConverter {
       if (operator == null) {
         operator = new EngineOperators.ScalarOperator(call);
       }
-      List<RexNode> operands = toCalcite(call.arguments());
+      List<RexNode> operands = new ArrayList<>(call.arguments().size());
+      for (Expr argument : call.arguments()) {
+        operands.add(convertExpanded(argument));
+      }
       boolean isAssociative = operator.kind == SqlKind.AND || operator.kind == SqlKind.OR;
       return builder.makeCall(
           type, operator, isAssociative ? RexUtil.flatten(operands, operator) : operands);

@@ -5,6 +5,7 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Coercions;
+import io.yardmaster.planner.expression.GuardColumns;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.protocol.DataType;
@@ -144,7 +145,7 @@ final class QueryBinder {
           && operands.stream()
               .anyMatch(operand -> Quotients.hasGuardDigits(operand.fields().get(index).value()))) {
         value =
-            Quotients.combineForms(
+            GuardColumns.readQuotient(
                 Field.referenceColumn(columnCount++, Quotients.widenType(value.type())), value);
       }
       result.add(new Field(field.name(), value));
@@ -159,8 +160,7 @@ final class QueryBinder {
       Expr target = targets.get(columns.size()).value();
       columns.add(Coercions.coerce(value, Coercions.ensureType(target.type())));
       if (Quotients.hasGuardDigits(target)) {
-        unroundedColumns.add(
-            Coercions.coerce(Quotients.getUnrounded(value), Quotients.getUnrounded(target).type()));
+        unroundedColumns.add(GuardColumns.writeValue(value, Quotients.getUnrounded(target).type()));
       }
     }
     columns.addAll(unroundedColumns);

@@ -7,6 +7,7 @@ import io.yardmaster.engine.expression.Expr.ColumnReference;
 import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.GuardColumns;
 import io.yardmaster.planner.expression.OuterColumns;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.WindowExpression;
@@ -149,7 +150,11 @@ final class QueryBlock {
   static List<AggregateExpression> aggregateGuardDigits(List<Expr> keys) {
     return keys.stream()
         .filter(key -> Quotients.hasGuardDigits(key) && Expressions.hasColumns(key))
-        .map(key -> new AggregateExpression(AggregateCall.Kind.MIN, Quotients.getUnrounded(key)))
+        .map(
+            key ->
+                new AggregateExpression(
+                    AggregateCall.Kind.MIN,
+                    GuardColumns.writeValue(key, Quotients.getUnrounded(key).type())))
         .toList();
   }
 
@@ -176,10 +181,9 @@ final class QueryBlock {
         Expr key = markUngrouped(keys.get(index));
         Expr value = columns.get(index);
         if (Quotients.hasGuardDigits(key)) {
-          Expr unrounded = columns.get(guardColumnIndex++);
-          groupKeyColumns.put(Quotients.getUnrounded(key), unrounded);
           groupKeyColumns.put(Quotients.selectRoundedForm(key), value);
-          value = Quotients.combineForms(unrounded, value);
+          value = GuardColumns.readQuotient(columns.get(guardColumnIndex++), value);
+          groupKeyColumns.put(Quotients.getUnrounded(key), Quotients.getUnrounded(value));
         }
         groupKeyColumns.put(key, value);
       }

@@ -8,6 +8,7 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.algebra.ColumnList;
 import io.yardmaster.planner.expression.Coercions;
 import io.yardmaster.planner.expression.Expressions;
+import io.yardmaster.planner.expression.GuardColumns;
 import io.yardmaster.planner.expression.OuterColumns;
 import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.SortExpression;
@@ -177,9 +178,9 @@ final class SelectBinder {
       if (Quotients.hasGuardDigits(value)) {
         Expr unrounded = Quotients.getUnrounded(value);
         reference =
-            Quotients.combineForms(
+            GuardColumns.readQuotient(
                 Field.referenceColumn(columns.size(), unrounded.type()), reference);
-        columns.add(unrounded);
+        columns.add(GuardColumns.writeValue(value, unrounded.type()));
       }
 
       fields.add(

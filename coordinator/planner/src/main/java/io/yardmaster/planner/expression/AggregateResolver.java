@@ -32,6 +32,9 @@ public final class AggregateResolver {
 
   private static final int MAX_FUNNEL_EVENT_COUNT = 32;
 
+  /** Distinct terms with more integer digits are added without guard digits. */
+  private static final int MAX_DISTINCT_TERM_DIGITS = 16;
+
   private static final Map<String, Function<AggregateResolver, Expr>> RULES = createRules();
 
   private final SqlExpression.Call call;
@@ -143,7 +146,44 @@ public final class AggregateResolver {
     if (!Quotients.hasGuardDigits(value)) {
       return addAggregate(Kind.SUM, value);
     }
-    return Quotients.declareType(addAggregate(Kind.SUM, convertToTerm(value)), getSumType(value));
+    DataType type = getSumType(value);
+    if (!mayLackGuardDigits(value)) {
+      return Quotients.declareType(addAggregate(Kind.SUM, convertToTerm(value)), type);
+    }
+    DataType wideType = Quotients.widenType(type);
+    List<Expr> partialSums =
+        splitTerm(value).stream().map(part -> addAggregate(Kind.SUM, part)).toList();
+    Expr sum = Quotients.declareType(new Expr.Call("add", wideType, partialSums), type);
+    return GuardColumns.readQuotient(
+        GuardColumns.writeValue(sum, wideType),
+        Quotients.roundToType(Quotients.getUnrounded(sum), type));
+  }
+
+  private static boolean mayLackGuardDigits(Expr value) {
+    return Quotients.hasGuardDigits(value)
+        && GuardColumns.readsGuardColumn(Quotients.getUnrounded(value));
+  }
+
+  /** Splits a quotient into an addend without guard digits, and a small one with them. */
+  private List<Expr> splitTerm(Expr quotient) {
+    DataType type = getSumType(quotient);
+    DataType wideType = Quotients.widenType(type);
+    Expr rounded = quotient.castTo(type);
+    Expr unrounded = GuardColumns.writeValue(quotient, wideType);
+    Expr zero = createConstant(0L);
+    if (call.distinct()) {
+      // Distinct terms need distinct addends, so each term is entirely in one of them.
+      Expr isLarge =
+          createCall(
+              "or",
+              Quotients.createMagnitudeTest(rounded, MAX_DISTINCT_TERM_DIGITS),
+              createCall("is_null", unrounded));
+      return List.of(
+          createCall("if", isLarge, rounded, zero.castTo(type)),
+          createCall("if", isLarge, zero.castTo(wideType), unrounded));
+    }
+    Expr remainder = new Expr.Call("subtract", wideType, List.of(unrounded, rounded));
+    return List.of(rounded, createCall("ifnull", remainder, zero.castTo(wideType)));
   }
 
   /** Returns a quotient with the guard digits of its sum, and any other {@code value} as is. */
@@ -171,6 +211,9 @@ public final class AggregateResolver {
 
   /** Sums read the guard digits of a quotient, so these decide which terms are distinct. */
   private Expr countTerms(Expr value) {
+    if (call.distinct() && mayLackGuardDigits(value)) {
+      return addAggregate(Kind.COUNT, splitTerm(value).toArray(Expr[]::new));
+    }
     return addAggregate(Kind.COUNT, call.distinct() ? convertToTerm(value) : value);
   }
 

@@ -36,7 +36,7 @@ public final class Coercions {
       return Quotients.convertToDecimal(value, type);
     }
     if (Quotients.hasGuardDigits(value) && Types.isFloatingPoint(type)) {
-      return Quotients.getUnrounded(value).castTo(type);
+      return Quotients.convertToFloatingPoint(value, type);
     }
     if (Types.isTemporal(type) && !Types.isTemporal(source) && Expressions.isConstant(value)) {
       return new Expr.Call(CHECKED_CAST, type, List.of(value));
@@ -47,10 +47,15 @@ public final class Coercions {
     if (Types.isDecimal(type)
         && isExact(source)
         && getIntegerDigits(source) > getIntegerDigits(type)) {
-      Expr zero = createConstant(BigDecimal.ZERO);
-      return new Expr.Call("add", type, List.of(value.castTo(toDecimal(source)), zero));
+      return convertOrOverflow(value, type);
     }
     return convertValue(value, type);
+  }
+
+  /** Converts an exact number to {@code decimalType}, and fails where a cast gives NULL. */
+  static Expr convertOrOverflow(Expr value, DataType decimalType) {
+    Expr zero = createConstant(BigDecimal.ZERO);
+    return new Expr.Call("add", decimalType, List.of(value.castTo(toDecimal(value.type())), zero));
   }
 
   public static List<Expr> coerceAll(List<Expr> values, DataType type) {

@@ -24,8 +24,16 @@ public final class ExplicitCasts {
       throw Syntax.createUnsupportedError("CAST to type %s with a size".formatted(cast.typeName()));
     }
     DataType type = resolveType(cast.typeName(), arguments);
-    Expr result =
-        convertValue(Coercions.isNumeric(type) ? Quotients.getUnrounded(operand) : operand, type);
+    Expr source = Coercions.isNumeric(type) ? Quotients.getUnrounded(operand) : operand;
+    if (GuardColumns.readsGuardColumn(source)
+        && (Types.isInteger(type) || type.equals(SqlTypes.LARGEINT))) {
+      source = OverloadResolver.resolveCall("truncate", List.of(operand));
+    }
+    Expr result = convertValue(source, type);
+    if (GuardColumns.readsGuardColumn(result)) {
+      // The type is that of the guard digits. Only a cast makes a larger value NULL.
+      return new Expr.Call("cast", type, List.of(result));
+    }
     if (cast.typeName().equals("unsigned")) {
       return functions.resolveCall("check unsigned", result, operand);
     }

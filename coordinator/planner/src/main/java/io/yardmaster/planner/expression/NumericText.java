@@ -72,7 +72,7 @@ final class NumericText {
 
   private static Expr convertToDouble(Expr value, FunctionResolver functions) {
     return functions.resolveCall(
-        "check integer digits", convertValue(Quotients.getUnrounded(value), Types.DOUBLE), value);
+        "check integer digits", Coercions.coerce(value, Types.DOUBLE), value);
   }
 
   static boolean hasText(List<Expr> values) {

@@ -1,5 +1,6 @@
 package io.yardmaster.planner.expression;
 
+import static io.yardmaster.planner.expression.Expressions.createCall;
 import static io.yardmaster.planner.expression.Expressions.createConstant;
 
 import io.yardmaster.engine.expression.Expr;
@@ -48,7 +49,7 @@ public final class Quotients {
    * Returns the placeholder for a quotient that an operator has computed in both forms. A query
    * then computes only the form that it uses.
    */
-  public static Expr combineForms(Expr unrounded, Expr rounded) {
+  static Expr combineForms(Expr unrounded, Expr rounded) {
     return new Expr.Call(FUNCTION, rounded.type(), List.of(unrounded, rounded));
   }
 
@@ -74,9 +75,10 @@ public final class Quotients {
     if (values.stream().noneMatch(Quotients::hasGuardDigits)) {
       return rounded;
     }
-    List<Expr> unrounded = values.stream().map(Quotients::getUnrounded).toList();
-    return combineForms(
-        selection.apply(Coercions.coerceAll(unrounded, widenType(rounded.type()))), rounded);
+    DataType wideType = widenType(rounded.type());
+    List<Expr> unrounded =
+        values.stream().map(value -> GuardColumns.writeValue(value, wideType)).toList();
+    return GuardColumns.readQuotient(selection.apply(unrounded), rounded);
   }
 
   /**
@@ -105,20 +107,65 @@ public final class Quotients {
       if (!hasGuardDigits(value)) {
         result.add(value);
       } else if (hasFloatingPointColumn) {
-        result.add(getUnrounded(value).castTo(Types.DOUBLE));
+        result.add(convertToFloatingPoint(value, Types.DOUBLE));
       } else {
         int scale = Math.min(maxScale, getUnrounded(value).type().getScale());
-        Expr rounded =
-            scale > value.type().getScale()
-                ? declareType(
-                    getUnrounded(value),
-                    Coercions.createDecimal(Coercions.getIntegerDigits(value.type()), scale))
-                : value;
+        Expr rounded = scale > value.type().getScale() ? roundAndClamp(value, scale) : value;
         // The cast hides the guard digits, and its operand can still match a group key.
         result.add(new Expr.Call("cast", rounded.type(), List.of(rounded)));
       }
     }
     return result;
+  }
+
+  /**
+   * A value that is too large for {@code scale} fraction digits becomes the limit of its type,
+   * which no operand of that scale exceeds.
+   */
+  private static Expr roundAndClamp(Expr quotient, int scale) {
+    int declaredDigits = Coercions.getIntegerDigits(quotient.type());
+    DataType type = Coercions.createDecimal(declaredDigits, scale);
+    int integerDigits = Coercions.getIntegerDigits(type);
+    Expr rounded = declareType(getUnrounded(quotient), type);
+    if (integerDigits == declaredDigits) {
+      return rounded;
+    }
+    BigDecimal maxValue = BigDecimal.TEN.pow(integerDigits).subtract(BigDecimal.valueOf(1, scale));
+    Expr sign = createCall("sign", quotient).castTo(Types.createDecimal(1, 0));
+    Expr limit = new Expr.Call("multiply", type, List.of(sign, new Constant(type, maxValue)));
+    return createCall("if", createMagnitudeTest(quotient, integerDigits), limit, rounded);
+  }
+
+  /** A value that is too large for guard digits has more digits than a DOUBLE without them. */
+  static Expr convertToFloatingPoint(Expr quotient, DataType type) {
+    Expr unrounded = getUnrounded(quotient);
+    int integerDigits = Coercions.getIntegerDigits(unrounded.type());
+    return Coercions.getIntegerDigits(quotient.type()) <= integerDigits
+            || GuardColumns.readsGuardColumn(unrounded)
+        ? unrounded.castTo(type)
+        : createCall(
+            "if",
+            createMagnitudeTest(quotient, integerDigits),
+            quotient.castTo(type),
+            unrounded.castTo(type));
+  }
+
+  /** Returns a predicate that is TRUE if {@code decimal} has more than {@code integerDigits}. */
+  static Expr createMagnitudeTest(Expr decimal, int integerDigits) {
+    DataType type = decimal.type();
+    BigDecimal limit = BigDecimal.TEN.pow(integerDigits).setScale(type.getScale());
+    return createCall("greater_or_equal", createCall("abs", decimal), new Constant(type, limit));
+  }
+
+  /** Converts {@code value} to a type with guard digits. A cast would count as consuming them. */
+  static Expr widenValue(Expr value, DataType wideType) {
+    return value.type().equals(wideType) || !Coercions.isExact(value.type())
+        ? Coercions.coerce(value, wideType)
+        : Coercions.convertOrOverflow(value, wideType);
+  }
+
+  static boolean isOperator(Expr.Call call) {
+    return OPERATORS.contains(call.function());
   }
 
   /** Rounds a quotient to the scale of the column that stores it, and not to its own. */
@@ -144,7 +191,7 @@ public final class Quotients {
 
   /** Returns the engine expression that rounds {@code unrounded} to {@code type}. */
   static Expr roundToType(Expr unrounded, DataType type) {
-    return unrounded instanceof Expr.Call call && OPERATORS.contains(call.function())
+    return unrounded instanceof Expr.Call call && isOperator(call)
         ? new Expr.Call(call.function(), type, call.arguments())
         : new Expr.Call("add", type, List.of(unrounded, createConstant(BigDecimal.ZERO)));
   }
@@ -163,19 +210,19 @@ public final class Quotients {
       return Set.of("sign", "int_divide", "format").contains(function) ? unrounded : call;
     }
     if (ROUNDING_FUNCTIONS.contains(function)) {
-      return resolveRounding(unrounded);
+      return resolveRounding(unrounded, type);
     }
     DataType wideType = widenType(type);
     List<Expr> arguments = new ArrayList<>(unrounded.arguments());
     if (!OPERATORS.contains(function)) {
       arguments.replaceAll(
-          value -> Types.isDecimal(value.type()) ? Coercions.coerce(value, wideType) : value);
+          value -> Types.isDecimal(value.type()) ? widenValue(value, wideType) : value);
     }
     return declareType(new Expr.Call(function, wideType, arguments), type);
   }
 
   /** ROUND to a constant scale needs no guard digits, so it keeps all integer digits. */
-  private static Expr resolveRounding(Expr.Call call) {
+  private static Expr resolveRounding(Expr.Call call, DataType declaredType) {
     List<Expr> arguments = new ArrayList<>(call.arguments());
     Expr value = arguments.getFirst();
     Expr digits = arguments.size() == 1 ? createConstant(0L) : arguments.getLast();
@@ -187,7 +234,16 @@ public final class Quotients {
           0,
           declareType(value, Types.createDecimal(Types.MAX_DECIMAL_PRECISION, scale.intValue())));
     }
-    return BuiltInFunctions.REGISTRY.createCall(call.function(), arguments);
+    Expr result = BuiltInFunctions.REGISTRY.createCall(call.function(), arguments);
+    int integerDigits = Coercions.getIntegerDigits(declaredType);
+    if (!GuardColumns.readsGuardColumn(value)
+        || integerDigits <= Coercions.getIntegerDigits(result.type())) {
+      return result;
+    }
+    // The rounded column can have more integer digits than the guard column.
+    int resultScale = result.type().getScale();
+    return new Expr.Call(
+        call.function(), Coercions.createDecimal(integerDigits, resultScale), arguments);
   }
 
   /** Returns the type with guard digits for {@code type}. They may take integer digits above 22. */

@@ -1,0 +1,37 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in the answers of queries. */
+class AnswerKnownIssuesTest {
+  private final IssueDatabase database =
+      IssueDatabase.create("CREATE VIEW shares AS SELECT 2.0 / 3 AS share");
+
+  @Test
+  @ExpectedToFail(
+      value = "RB5: a comparison rounds a quotient to the scale of its other operand",
+      withExceptions = KnownIssueError.class)
+  void comparesQuotientsTransitively() {
+    List<String> rows =
+        database.executeSql("SELECT share = 0.66667 AND share < 0.6666668 FROM shares");
+
+    assertCorrectBehavior(() -> assertThat(rows).containsExactly("0"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CLIENTS-6: in an expression, a literal of more than 38 digits is a DOUBLE",
+      withExceptions = KnownIssueError.class)
+  void computesWithDecimalOfMoreThan38Digits() {
+    List<String> rows =
+        database.executeSql(
+            "SELECT CAST(123456.123456789012345678111111111111111111 + 1 AS DECIMAL(38,18))");
+
+    assertCorrectBehavior(() -> assertThat(rows).containsExactly("123457.123456789012345678"));
+  }
+}
