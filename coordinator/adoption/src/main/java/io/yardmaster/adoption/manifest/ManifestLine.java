@@ -113,7 +113,7 @@ sealed interface ManifestLine {
       long txnId,
       String label,
       boolean possiblyRemoved,
-      long replacedTableId)
+      List<Long> replacedTableIds)
       implements ManifestLine {}
 
   record EndLine() implements ManifestLine {}

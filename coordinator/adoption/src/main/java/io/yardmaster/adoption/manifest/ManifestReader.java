@@ -135,7 +135,7 @@ public final class ManifestReader implements Closeable {
         line.txnId() < nextTxnId, "txn_id=%d is not below next_txn_id=%d", line.txnId(), nextTxnId);
     return ExportedLabel.newBuilder()
         .setPossiblyRemoved(line.possiblyRemoved())
-        .setReplacedTableId(line.replacedTableId())
+        .addAllReplacedTableIds(line.replacedTableIds())
         .setDatabaseId(line.databaseId())
         .setTableId(line.tableId())
         .setTxnId(ManifestFormat.checkId("txn_id", line.txnId()))

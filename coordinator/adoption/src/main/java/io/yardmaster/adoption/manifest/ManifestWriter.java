@@ -61,7 +61,7 @@ public final class ManifestWriter implements Closeable {
               label.getTxnId(),
               label.getLabel(),
               label.getPossiblyRemoved(),
-              label.getReplacedTableId()));
+              label.getReplacedTableIdsList()));
     }
   }
 

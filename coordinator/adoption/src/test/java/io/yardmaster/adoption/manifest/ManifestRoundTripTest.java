@@ -93,7 +93,7 @@ class ManifestRoundTripTest {
           "TransactionStatus.abort_cause",
           "TransactionStatus.abort_reason",
           "TransactionStatus.shared_txn_id",
-          "TransactionStatus.replaced_table_id",
+          "TransactionStatus.replaced_table_ids",
           // Lost: statistics, the estimate of the nodes' heap, and a decision that an operator
           // repeats.
           "PartitionEntry.update_time_millis",
@@ -137,7 +137,7 @@ class ManifestRoundTripTest {
         .containsExactlyInAnyOrderElementsOf(OMITTED_FIELDS);
     assertThat(labels)
         .anyMatch(ExportedLabel::getPossiblyRemoved)
-        .anyMatch(label -> label.getReplacedTableId() != 0);
+        .anyMatch(label -> label.getReplacedTableIdsCount() > 0);
   }
 
   private Path exportManifest(MetadataGenerator source) throws IOException {

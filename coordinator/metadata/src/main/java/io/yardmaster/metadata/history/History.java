@@ -135,8 +135,8 @@ public record History(VersionedStore store, MetadataImage image) {
   /** Returns whether {@code release} exempts {@code label} because of its table. */
   public boolean keepsLabel(LabelRelease release, LabelStatus label) {
     return keepsLabelOfTable(release, label, label.getTableId())
-        || (label.getReplacedTableId() != 0
-            && keepsLabelOfTable(release, label, label.getReplacedTableId()));
+        || label.getReplacedTableIdsList().stream()
+            .anyMatch(tableId -> keepsLabelOfTable(release, label, tableId));
   }
 
   private boolean keepsLabelOfTable(LabelRelease release, LabelStatus label, long tableId) {
@@ -196,7 +196,7 @@ public record History(VersionedStore store, MetadataImage image) {
       if (image.supports(Feature.MANIFEST_VERSION_3)) {
         status
             .setPossiblyRemoved(label.getPossiblyRemoved())
-            .setReplacedTableId(label.getReplacedTableId());
+            .addAllReplacedTableIds(label.getReplacedTableIdsList());
       }
       if (label.getCommitted()) {
         status.setState(TransactionState.COMMITTED).setTableId(label.getTableId());
@@ -211,8 +211,10 @@ public record History(VersionedStore store, MetadataImage image) {
               .setState(TransactionState.COMMITTED)
               .setDatabaseId(label.getDatabaseId())
               .setTableId(label.getTableId())
-              .setReplacedTableId(
-                  image.supports(Feature.MANIFEST_VERSION_3) ? label.getReplacedTableId() : 0)
+              .addAllReplacedTableIds(
+                  image.supports(Feature.MANIFEST_VERSION_3)
+                      ? label.getReplacedTableIdsList()
+                      : List.of())
               .setFirstLabel(label.getLabel())
               .setTimeMillis(timeMillis)
               .build());

@@ -7,6 +7,7 @@ import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.List;
 
 /** Describes the labels of one scan for a manifest. Not thread-safe. */
 final class LabelExporter {
@@ -35,26 +36,13 @@ final class LabelExporter {
         .setTxnId(label.getTxnId())
         .setLabel(label.getLabel())
         .setPossiblyRemoved(isPossiblyRemoved(label, tableId))
-        .setReplacedTableId(getReplacedTableId(label, tableId))
+        .addAllReplacedTableIds(
+            writesVersion3() ? locator.listOtherTableIds(label, tableId) : List.of())
         .build();
   }
 
   private boolean writesVersion3() {
     return image.supports(Feature.MANIFEST_VERSION_3) && image.isCutOverFinal();
-  }
-
-  /** Returns 0 unless the table that received the load still has it, and is not {@code tableId}. */
-  private long getReplacedTableId(LabelStatus label, long tableId) {
-    long loadedId =
-        label.getReplacedTableId() == 0 ? label.getTableId() : label.getReplacedTableId();
-    Table loaded = image.catalog().tables().get(loadedId);
-    if (!writesVersion3() || loadedId == tableId || loaded == null) {
-      return 0;
-    }
-    return locator.getPresence(history.getTransaction(label.getTxnId()), loaded)
-            == LoadPresence.REMOVED
-        ? 0
-        : loadedId;
   }
 
   private boolean isPossiblyRemoved(LabelStatus label, long tableId) {

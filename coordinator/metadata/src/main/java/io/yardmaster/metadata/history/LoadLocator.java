@@ -1,5 +1,6 @@
 package io.yardmaster.metadata.history;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Table;
@@ -11,13 +12,17 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Follows loads through replacements of their tables and partitions (S7). A load belongs to the
@@ -30,7 +35,8 @@ public final class LoadLocator {
   private final History history;
   private final Catalog catalog;
   private final Map<Long, NavigableMap<Long, TableLineage>> lineagesByTableId = new HashMap<>();
-  private final Map<Long, List<Table>> tablesByLineageId = new HashMap<>();
+  private final Supplier<Map<Long, List<Table>>> tablesByLineageId =
+      Suppliers.memoize(this::indexSuccessors);
 
   /** A lineage that has had a load since {@code journalIndex}. */
   private record Membership(long lineageId, long journalIndex) {}
@@ -61,7 +67,7 @@ public final class LoadLocator {
   public boolean isRemoved(TransactionStatus load) {
     return load.getTableId() != History.UNKNOWN_TABLE_ID
         && findTable(load.getTableId(), load.getJournalIndex())
-            .or(() -> findReplacedTable(load.getReplacedTableId()))
+            .or(() -> findReplacedTable(load.getReplacedTableIdsList()))
             .map(table -> getPresence(load, table) == LoadPresence.REMOVED)
             .orElse(true);
   }
@@ -72,20 +78,48 @@ public final class LoadLocator {
     if (label.getState() != TransactionState.VISIBLE && catalog.tables().containsKey(tableId)) {
       return tableId;
     }
-    // Reading the transaction is a random access, and matters only if the lineage has changed.
-    long loadIndex =
-        getLineages(tableId).isEmpty()
-            ? 0
-            : history.getTransaction(label.getTxnId()).getJournalIndex();
-    return findTable(tableId, loadIndex)
-        .or(() -> findReplacedTable(label.getReplacedTableId()))
+    return findTable(tableId, getLoadIndex(label))
+        .or(() -> findReplacedTable(label.getReplacedTableIdsList()))
         .map(Table::id)
         .orElse(tableId);
   }
 
-  /** The table that received an imported load answers for it again once its successor is gone. */
-  private Optional<Table> findReplacedTable(long replacedTableId) {
-    return replacedTableId == 0 ? Optional.empty() : findTable(replacedTableId, /* loadIndex= */ 0);
+  /**
+   * Returns the tables besides {@code exportedTableId} that may have the rows of {@code label}: the
+   * current table of each of its lineages, and the table that received the load.
+   */
+  List<Long> listOtherTableIds(LabelStatus label, long exportedTableId) {
+    Set<Long> tableIds = new LinkedHashSet<>();
+    for (long loadedId :
+        Iterables.concat(List.of(label.getTableId()), label.getReplacedTableIdsList())) {
+      for (Membership membership : listMemberships(loadedId, getLoadIndex(label))) {
+        getSuccessors(membership.lineageId()).forEach(table -> tableIds.add(table.id()));
+      }
+      tableIds.add(loadedId);
+    }
+    return tableIds.stream()
+        .filter(id -> id != exportedTableId)
+        .flatMap(id -> Stream.ofNullable(catalog.tables().get(id)))
+        .filter(
+            table ->
+                getPresence(history.getTransaction(label.getTxnId()), table)
+                    != LoadPresence.REMOVED)
+        .map(Table::id)
+        .toList();
+  }
+
+  /** Reading the transaction is a random access, and matters only if the lineage has changed. */
+  private long getLoadIndex(LabelStatus label) {
+    return getLineages(label.getTableId()).isEmpty()
+        ? 0
+        : history.getTransaction(label.getTxnId()).getJournalIndex();
+  }
+
+  /** The other tables of an imported load answer for it once the first one is gone. */
+  private Optional<Table> findReplacedTable(List<Long> replacedTableIds) {
+    return replacedTableIds.stream()
+        .flatMap(tableId -> findTable(tableId, /* loadIndex= */ 0).stream())
+        .findFirst();
   }
 
   /** Returns the lineages that a load into {@code tableId} at {@code loadIndex} belongs to. */
@@ -95,10 +129,12 @@ public final class LoadLocator {
 
   LoadPresence getPresence(TransactionStatus load, Table table) {
     LoadPresence presence = getPresenceByLineage(load, table);
-    return presence == LoadPresence.OTHER_TABLE && load.getReplacedTableId() != 0
-        ? getPresenceByLineage(
-            load.toBuilder().setTableId(load.getReplacedTableId()).build(), table)
-        : presence;
+    for (long tableId : load.getReplacedTableIdsList()) {
+      if (presence == LoadPresence.OTHER_TABLE) {
+        presence = getPresenceByLineage(load.toBuilder().setTableId(tableId).build(), table);
+      }
+    }
+    return presence;
   }
 
   private LoadPresence getPresenceByLineage(TransactionStatus load, Table table) {
@@ -127,6 +163,11 @@ public final class LoadLocator {
   /** A staging table may have lost the rows before it joined the lineage. */
   private LoadPresence getPresenceInLineage(
       Membership membership, TransactionStatus load, Table table) {
+    if (load.getTableId() == table.id()
+        && load.getPartitionsCount() > 0
+        && load.getPartitionsList().stream().allMatch(this::isPartitionLive)) {
+      return LoadPresence.PRESENT;
+    }
     TableLineage joined =
         getLineages(load.getTableId())
             .getOrDefault(membership.journalIndex(), TableLineage.getDefaultInstance());
@@ -134,11 +175,35 @@ public final class LoadLocator {
       return LoadPresence.REMOVED;
     }
     LoadPresence presence = getPresenceSince(membership.journalIndex(), load, table);
+    if (presence == LoadPresence.REMOVED && hasMissedTruncation(table, load.getJournalIndex())) {
+      return LoadPresence.POSSIBLY_REMOVED;
+    }
     return presence == LoadPresence.PRESENT
             && load.getPartitionsCount() > 0
             && joined.getPartitionRemovalIndex() > load.getJournalIndex()
         ? LoadPresence.POSSIBLY_REMOVED
         : presence;
+  }
+
+  /**
+   * Returns whether {@code table} was swapped between a load and the last truncation of its
+   * lineage, and has joined the lineage only afterwards. It may have brought the load's rows back.
+   */
+  private boolean hasMissedTruncation(Table table, long loadIndex) {
+    long truncateIndex = table.events().getTruncateIndex();
+    NavigableMap<Long, TableLineage> lineages = getLineages(table.id());
+    Long swapIndex = lineages.lowerKey(truncateIndex);
+    Map.Entry<Long, TableLineage> last = lineages.floorEntry(Long.MAX_VALUE);
+    return swapIndex != null
+        && swapIndex > loadIndex
+        && last != null
+        && last.getKey() > truncateIndex
+        && last.getValue().getTruncateIndex() < swapIndex;
+  }
+
+  private boolean isPartitionLive(PartitionWrite write) {
+    return history.image().partitions().containsKey(write.getPartitionId())
+        && !catalog.recycleBin().containsKey(write.getPartitionId());
   }
 
   /** Decides by the table's events alone, for rows whose current partitions are unknown. */
@@ -161,8 +226,7 @@ public final class LoadLocator {
     for (PartitionWrite write : load.getPartitionsList()) {
       long partitionId = write.getPartitionId();
       presences.add(
-          history.image().partitions().containsKey(partitionId)
-                  && !catalog.recycleBin().containsKey(partitionId)
+          isPartitionLive(write)
               ? LoadPresence.PRESENT
               : history
                   .findOverwriteIndex(partitionId)
@@ -184,8 +248,7 @@ public final class LoadLocator {
       if (ownTable.isPresent() && getLineageId(tableId, Long.MAX_VALUE) == membership.lineageId()) {
         return ownTable;
       }
-      List<Table> tables =
-          tablesByLineageId.computeIfAbsent(membership.lineageId(), this::listSuccessors);
+      List<Table> tables = getSuccessors(membership.lineageId());
       if (!tables.isEmpty()) {
         return Optional.of(tables.getLast());
       }
@@ -193,14 +256,16 @@ public final class LoadLocator {
     return ownTable;
   }
 
-  private List<Table> listSuccessors(long lineageId) {
+  private List<Table> getSuccessors(long lineageId) {
+    return tablesByLineageId.get().getOrDefault(lineageId, List.of());
+  }
+
+  private Map<Long, List<Table>> indexSuccessors() {
     return catalog.tables().values().stream()
         .filter(
             table ->
-                table.events().getReplaceIndex() > 0
-                    && catalog.findTable(table.id()).isPresent()
-                    && getLineageId(table.id(), Long.MAX_VALUE) == lineageId)
-        .toList();
+                table.events().getReplaceIndex() > 0 && catalog.findTable(table.id()).isPresent())
+        .collect(Collectors.groupingBy(table -> getLineageId(table.id(), Long.MAX_VALUE)));
   }
 
   /** Returns the lineages of a load. The first is the one that its rows were meant for. */

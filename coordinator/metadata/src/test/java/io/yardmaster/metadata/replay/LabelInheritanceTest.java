@@ -16,6 +16,7 @@ import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which table answers for a label after replacements (S7). */
@@ -248,6 +249,61 @@ class LabelInheritanceTest extends ReplayTestBase {
 
       assertThat(getPresence(load, "events")).isEqualTo("REMOVED");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "events, events, staging",
+    "events, staging, events",
+    "staging, events, staging",
+    "staging, staging, events"
+  })
+  void undoneSwapRestoresLoadAfterTruncationOfOtherTable(
+      String loadedName, String firstOperand, String secondOperand) {
+    raiseFeatureLevel(3);
+    createTable("staging");
+    TransactionStatus load = loadTable(loadedName);
+    swapTables("events", "staging");
+    truncateTable(loadedName);
+
+    swapTables(firstOperand, secondOperand);
+
+    assertThat(getPresence(load, loadedName)).isEqualTo("PRESENT");
+  }
+
+  @Test
+  void undoneSwapMayRestoreCopyOfLoad() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    rebuildTable("first");
+    rebuildTable("second");
+    truncateTable("events");
+
+    swapTables("events", "second");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsLabelForBothNamesOfSwap(boolean isReplacedAgain) {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    createTable("rebuilt");
+    swapTables("rebuilt", "events");
+    if (isReplacedAgain) {
+      createTable("next");
+      swapTables("rebuilt", "next");
+    }
+
+    ExportedLabel label = getHistory(image).streamLabelsAfter(databaseId, "").toList().getFirst();
+
+    assertThat(label.getTableId()).isEqualTo(getTable("rebuilt").id());
+    assertThat(label.getReplacedTableIdsList())
+        .isEqualTo(
+            isReplacedAgain
+                ? List.of(getTable("events").id(), load.getTableId())
+                : List.of(getTable("events").id()));
   }
 
   private void recoverPartition(String name) {
