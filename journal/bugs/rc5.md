@@ -12,6 +12,11 @@ replay skips its rule. Beside such a pre-commit, DELETE writes markers instead o
 
 **Test.** `KeyConflictTest.deletesOtherKeyBesidePrecommit` and `parallelTwoPhaseWritersUpdateAndDeleteOtherKeys`.
 
-**What remains.** The old rule applies above 65,536 keys, and to the pre-commits of an earlier master. Past a partition's sum bound, a pre-commit still
-blocks other loads (`WriteKnownIssuesTest.addsSumOfOtherKeyBesidePrecommit`); key hashes were not tried there, because every aggregating
+**Second fix.** Past a partition's sum bound, any pre-commit blocked all other loads. From level 3, a commit journals the largest stored sum that it
+read, and replay accepts it if that, its own values and those of the pre-commits fit the type together. The second phase of a staged pre-commit now waits for a hold like
+every other commit, at most 2 s; before, it could invalidate the holder's read. Tests: `SumRangeTest.loadsThatFitSucceedBesidePrecommitsPastThePartitionsBound`,
+`largeLoadCountsPrecommitAndConcurrentLoad` and `CommitCheckTest.secondPhaseWaitsForHold`.
+
+**What remains.** The old rule applies above 65,536 keys, and to the pre-commits of an earlier master. Values that together exceed a sum's type conflict even
+for different keys (`WriteKnownIssuesTest.addsSumOfOtherKeyBesidePrecommit`); key hashes were not tried there, because every aggregating
 two-phase load would have to send them. DROP, TRUNCATE and overwrites are real conflicts, since they would remove confirmed rows.

@@ -8,6 +8,7 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.AbortCause;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
+import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -105,6 +106,23 @@ class CommitCheckTest extends ActiveMasterTestBase {
 
     assertThat(tableHold).isNotDone();
     assertThat(partitionHold).isCompleted();
+  }
+
+  @Test
+  void secondPhaseWaitsForHold() {
+    long txnId = executeCommit(createPrecommit()).getTxnId();
+    var _ = sendAdminRequest(AdminRequest.newBuilder().setHoldCommitsTableId(liveId));
+    loop.runFor(Duration.ofMillis(100));
+
+    JournalRecord.Builder record = JournalRecord.newBuilder();
+    record.getCommitPrecommittedBuilder().setTxnId(txnId);
+    var secondPhase = sendRecord(record);
+    loop.runFor(Duration.ofSeconds(1));
+    assertThat(secondPhase).isNotDone();
+
+    loop.runFor(Duration.ofSeconds(1));
+    assertThat(awaitOutcome(secondPhase).getTransaction().getState())
+        .isEqualTo(TransactionState.COMMITTED);
   }
 
   @Test

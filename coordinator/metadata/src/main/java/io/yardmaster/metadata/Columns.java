@@ -14,6 +14,9 @@ public final class Columns {
   /** The limit of one written row, which must fit a protocol frame with a full chunk (N4). */
   public static final int MAX_WRITTEN_STRING_BYTES = 6 << 20;
 
+  /** The safe fraction of a SUM's limit, which leaves room for the rounding errors of bounds. */
+  public static final double MAX_SUM_BOUND = 1 - 1e-9;
+
   private Columns() {}
 
   /** Returns whether nodes would store a wrong value if a partial update omits it for a new key. */

@@ -120,6 +120,8 @@ public enum Feature {
 
   /** Deletions conflict with the pre-commits whose sums fit only together with the stored ones. */
   SUM_DELETION_CONFLICTS(3),
+  /** A commit has a bound of the stored sums that it read, and so can fit beside pre-commits. */
+  STORED_SUM_BOUNDS(3),
   /**
    * Replay skips {@link #KEY_DELETION_CONFLICTS} for a commit whose keys the master has checked.
    */

@@ -13,7 +13,7 @@ import java.util.List;
  * @param readVersions it is refused if one of these partitions has a later version (S4)
  * @param keysReadIndex unless 0, it is refused if its partitions have a deletion that was not
  *     visible at this journal index
- * @param storedSumBound see {@code MasterChecks.stored_sum_bound}
+ * @param storedSumBound see {@code MasterChecks.stored_sum_bound}; 0 if no sums were read
  * @param knownPartitionIds see {@code MasterChecks.known_partition_ids}
  */
 public record CommitOptions(
@@ -56,6 +56,6 @@ public record CommitOptions(
   /** Read versions exclude every concurrent write, and so replace {@code keysReadIndex}. */
   public CommitOptions withReadVersions(List<PartitionVersion> versions, double sumBound) {
     return new CommitOptions(
-        twoPhase, minPrecommitTimeout, versions, 0, sumBound, knownPartitionIds);
+        twoPhase, minPrecommitTimeout, versions, 0, Math.nextUp(sumBound), knownPartitionIds);
   }
 }

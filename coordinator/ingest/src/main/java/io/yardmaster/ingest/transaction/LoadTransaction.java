@@ -6,6 +6,7 @@ import io.yardmaster.admission.version.VersionDelay;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.IngestSettings;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PrecommitBackups;
 import io.yardmaster.metadata.proto.Abort;
@@ -262,6 +263,9 @@ public final class LoadTransaction {
             .setPrecommitTimeoutMillis(
                 options.getPrecommitTimeoutMillis(context.precommitTimeout()))
             .addAllReadVersions(options.readVersions());
+    if (!effects.sumBounds().isEmpty() && image.supports(Feature.STORED_SUM_BOUNDS)) {
+      builder.setStoredSumBound(options.storedSumBound());
+    }
     effects.describeMasterChecks(writes, options, image).ifPresent(builder::setMasterChecks);
     return builder.build();
   }

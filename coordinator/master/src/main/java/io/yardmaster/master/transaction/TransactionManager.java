@@ -353,11 +353,19 @@ public final class TransactionManager {
   /** Ignores {@code refusalReason} if another request has decided the transaction meanwhile. */
   private void proposeSecondPhase(
       CommitPrecommitted record, Optional<String> refusalReason, Consumer<Outcome> callback) {
-    if (refusalReason.isEmpty() || findPrecommitted(record.getTxnId()) == null) {
-      barrier.runShared(
+    UnfinishedTransaction transaction = findPrecommitted(record.getTxnId());
+    if (refusalReason.isEmpty() || transaction == null) {
+      Runnable proposal =
           () ->
               propose(
-                  JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback));
+                  JournalRecord.newBuilder().setCommitPrecommitted(record), List.of(), callback);
+      CommitHold hold =
+          transaction == null ? null : holdsByTable.get(transaction.getStatus().getTableId());
+      if (hold == null) {
+        barrier.runShared(proposal);
+      } else {
+        hold.heldCommits().add(() -> barrier.runShared(proposal));
+      }
       return;
     }
     Outcome rejection =

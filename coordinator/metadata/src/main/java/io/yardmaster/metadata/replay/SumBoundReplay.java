@@ -1,5 +1,7 @@
 package io.yardmaster.metadata.replay;
 
+import com.google.common.base.Suppliers;
+import io.yardmaster.metadata.Columns;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.proto.Command;
@@ -7,28 +9,52 @@ import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Keeps each partition's bound of its stored sums, which nodes would let wrap (R4). */
 record SumBoundReplay(MetadataDelta delta) {
   /**
    * Returns a write that could make a sum wrap. A writer rules that out by reading the stored sums,
-   * but cannot read the rows of a pre-committed load.
+   * but cannot read the rows of pre-committed loads, for which their bounds count.
    */
   Optional<PartitionWrite> findUncheckedWrite(Commit commit) {
-    LongPredicate hasPrecommit =
-        delta.indexWrites(commit.getTableId(), TransactionState.PRECOMMITTED, _ -> true);
+    Supplier<Map<Long, Double>> precommittedBounds =
+        Suppliers.memoize(() -> sumPrecommittedBounds(commit.getTableId()));
     return streamSumWrites(commit)
         .filter(
             write -> delta.getPartition(write.getPartitionId()).mayOverflowSum(write.getSumBound()))
         .filter(
             write ->
                 !wasRead(commit, write.getPartitionId())
-                    || hasPrecommit.test(write.getPartitionId()))
+                    || !fitsBesidePrecommits(commit, write, precommittedBounds.get()))
         .findFirst()
         .or(() -> findUnsafeDeletion(commit));
+  }
+
+  /** Returns the total of each partition id. A pre-commit without a bound may have any sums. */
+  private Map<Long, Double> sumPrecommittedBounds(long tableId) {
+    return delta
+        .streamWrites(tableId, TransactionState.PRECOMMITTED)
+        .collect(
+            Collectors.toMap(
+                PartitionWrite::getPartitionId,
+                write -> write.getSumBound() > 0 ? write.getSumBound() : Double.POSITIVE_INFINITY,
+                (first, second) -> Math.nextUp(first + second)));
+  }
+
+  private boolean fitsBesidePrecommits(
+      Commit commit, PartitionWrite write, Map<Long, Double> precommittedBounds) {
+    Double precommittedBound = precommittedBounds.get(write.getPartitionId());
+    return precommittedBound == null
+        || (commit.getStoredSumBound() > 0
+            && delta.toImage().supports(Feature.STORED_SUM_BOUNDS)
+            && commit.getStoredSumBound() + precommittedBound + write.getSumBound()
+                < Columns.MAX_SUM_BOUND);
   }
 
   /** Returns a deletion of stored sums without which those of a pre-commit could wrap. */

@@ -56,7 +56,7 @@ class WriteKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "RC5: past a partition's sum bound, a pre-commit blocks loads of other keys",
+      value = "RC5: the values of a pre-commit count against the sums of other keys",
       withExceptions = KnownIssueError.class)
   void addsSumOfOtherKeyBesidePrecommit() {
     IssueDatabase database =

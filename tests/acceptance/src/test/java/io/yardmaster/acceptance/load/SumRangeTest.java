@@ -58,6 +58,43 @@ class SumRangeTest {
   }
 
   @Test
+  void loadsThatFitSucceedBesidePrecommitsPastThePartitionsBound() {
+    createTable("BIGINT");
+    database.loadRows("t", "1,5000000000000000000\n3,5000000000000000000");
+    database.loadRows("t", "1,2000000000000000000", "two_phase_commit:true", "label:a");
+
+    database.loadRows("t", "1,1000000000000000000", "two_phase_commit:true", "label:b");
+    database.loadRows("t", "1,1");
+    database.loadRows("t", "2,2000000000000000000");
+    JsonNode overflowReply = database.sendLoad("t", "1,2000000000000000000");
+    database.commitLabel("a");
+    database.commitLabel("b");
+
+    assertThat(overflowReply.path("ErrorCode").asText()).isEqualTo("CONFLICT");
+    assertThat(database.executeSql("SELECT total FROM $db.t WHERE id < 3 ORDER BY id"))
+        .containsExactly("[8000000000000000001]", "[2000000000000000000]");
+  }
+
+  /** The large load has read its key before the INSERT. The sum wraps only with all three. */
+  @ParameterizedTest
+  @CsvSource({"1, Success", "1500000000000000000, Fail"})
+  void largeLoadCountsPrecommitAndConcurrentLoad(long added, String expectedStatus) {
+    createTable("BIGINT");
+    database.loadRows("t", "1,6000000000000000000\n3,5000000000000000000");
+    database.loadRows("t", "1,1000000000000000000", "two_phase_commit:true", "label:a");
+
+    JsonNode reply =
+        database.sendLoadAroundStatement(
+            "INSERT INTO $db.t VALUES (1, %d)".formatted(added),
+            "t",
+            "1,1000000000000000000\n" + "2,1\n".repeat(200_000));
+    database.commitLabel("a");
+
+    assertThat(reply.path("Status").asText()).as("%s", reply).isEqualTo(expectedStatus);
+    assertThat(database.executeSql("SELECT id FROM $db.t WHERE total < 0")).isEmpty();
+  }
+
+  @Test
   void sumOverChunksOfLargeLoadIsChecked() {
     createTable("BIGINT");
     String largeRow = "1,5000000000000000000\n";
