@@ -35,7 +35,7 @@ public final class FaultyNetwork implements AutoCloseable {
   private static final Duration FOREVER = Duration.ofDays(365);
   private static final int ACCEPT_BACKLOG = 1024;
 
-  private final LocalCluster cluster;
+  private final SocketOwners socketOwners;
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -52,7 +52,7 @@ public final class FaultyNetwork implements AutoCloseable {
 
   /** Starts forwarding for all members of {@code cluster}, whose ports must have a proxy offset. */
   public FaultyNetwork(LocalCluster cluster) {
-    this.cluster = cluster;
+    socketOwners = new SocketOwners(cluster);
     cluster.getMembers().forEach(this::addMember);
   }
 
@@ -124,12 +124,13 @@ public final class FaultyNetwork implements AutoCloseable {
   }
 
   private void forwardConnection(Socket clientSocket, Member server) {
+    long acceptNanos = System.nanoTime();
     try (clientSocket;
         Socket serverSocket =
             new Socket(InetAddress.ofLiteral(PortPlan.HOST), server.listenPort())) {
       // The lookup is slow, so it waits until a rule needs it.
       Supplier<Optional<Member>> client =
-          Suppliers.memoize(() -> SocketOwners.findPeer(cluster, clientSocket));
+          Suppliers.memoize(() -> socketOwners.findPeer(clientSocket, acceptNanos));
       CompletableFuture.anyOf(
               new DelayedStream(
                       clientSocket, serverSocket, () -> getDelayNanos(client, server, true))
