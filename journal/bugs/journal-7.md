@@ -12,4 +12,9 @@ A master whose apply thread hung on a read did not step down at all.
 - **Fix:** A member whose apply thread uses less than 10 ms of CPU in 10 s within one entry steps down, and is no candidate until the entry is applied. A pause of the whole process does not count, and the only voter stays the master.
 - **Cost:** An allocation for each entry.
 - **Test:** `StalledMemberTest.leaderWithBlockedApplyThreadStepsDownAndResumesAsFollower`.
-- **Remains:** The master's event loop is not watched.
+
+Nor did one whose event loop was blocked. A developer showed it with a full pipe as the master's log output: loads on another coordinator hung for the whole minute.
+
+- **Fix:** The same rule applies to a probe task on the event loop. The watchdog logs only after it has ended the term. In the same run, loads now resume after 12 s.
+- **Cost:** Ten tasks a second on that loop.
+- **Test:** `StalledMemberTest.leaderWithBlockedEventLoopStepsDownAndResumesAsFollower`.

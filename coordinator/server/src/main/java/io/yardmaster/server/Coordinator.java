@@ -17,7 +17,6 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.ConsensusSettings;
-import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.consensus.raft.RaftJournal;
 import io.yardmaster.ingest.IngestSettings;
 import io.yardmaster.ingest.LoadService;
@@ -167,15 +166,17 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private ClusterContext joinCluster(MetadataStateMachine stateMachine, NettyTransport transport) {
-    MetadataJournal<AppliedEntry> journal =
+    RaftJournal<AppliedEntry> journal =
         addComponent(
             RaftJournal.start(
                 settings, stateMachine, transport, transport, registry, Coordinator::haltProcess));
     ExecutorService backgroundExecutor = startExecutor("master-background");
+    ThreadEventLoop masterLoop = addComponent(transport.createEventLoop(IoThread.MASTER));
+    journal.watchMasterLoop(masterLoop::execute);
     return Master.start(
         new MasterEnvironment(
             limitCatalogToHeap(),
-            addComponent(transport.createEventLoop(IoThread.MASTER)),
+            masterLoop,
             backgroundExecutor,
             new SecureRandom(),
             stateMachine,

@@ -15,4 +15,5 @@ record JournalContext(
     PeerClient client,
     PeerServer server,
     JournalMetrics metrics,
-    ConfirmationState confirmation) {}
+    ConfirmationState confirmation,
+    EventLoopProbe masterLoop) {}

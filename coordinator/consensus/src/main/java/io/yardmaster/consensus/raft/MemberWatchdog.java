@@ -3,28 +3,22 @@ package io.yardmaster.consensus.raft;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.storage.DurableState;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects a blocked apply thread and a lock that the library has leaked. It counts its own checks
+ * Detects a blocked apply thread or master event loop, and a lock that the library has leaked. It counts its own checks
  * instead of reading a clock, so a paused or CPU-starved process triggers nothing. Thread-safe.
  */
 final class MemberWatchdog implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MemberWatchdog.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-  private static final int CHECKS_UNTIL_APPLY_BLOCKED = 100;
   private static final int ELECTION_TIMEOUTS_PER_LOCK_TIMEOUT = 50;
 
-  /** An apply thread that uses this much CPU time is slow, and not blocked. */
-  private static final Duration MIN_CPU_PROGRESS = Duration.ofMillis(10);
-
-  private record ApplyCall(long threadId, long index) {}
-
+  private final BlockedCallDetector applyCalls = new BlockedCallDetector();
+  private final EventLoopProbe masterLoop;
   private final RaftNode node;
   private final DurableState state;
   private final LeadershipTracker leadership;
@@ -32,21 +26,18 @@ final class MemberWatchdog implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Thread thread =
       Thread.ofPlatform().name("journal-watchdog").daemon().unstarted(this::runChecks);
-  private volatile @Nullable ApplyCall runningCall;
-  private volatile @Nullable ApplyCall blockedCall;
-  private @Nullable ApplyCall observedCall;
-  private long observedCpuNanos;
-  private long idleCheckCount;
 
   MemberWatchdog(
       RaftNode node,
       DurableState state,
       LeadershipTracker leadership,
+      EventLoopProbe masterLoop,
       Duration electionTimeout,
       Consumer<Throwable> fatalErrorHandler) {
     this.node = node;
     this.state = state;
     this.leadership = leadership;
+    this.masterLoop = masterLoop;
     this.fatalErrorHandler = fatalErrorHandler;
     lockTimeout = electionTimeout.multipliedBy(ELECTION_TIMEOUTS_PER_LOCK_TIMEOUT);
   }
@@ -57,17 +48,16 @@ final class MemberWatchdog implements AutoCloseable {
 
   /** Call it on the apply thread. */
   void recordApplyStart(long index) {
-    runningCall = new ApplyCall(Thread.currentThread().threadId(), index);
+    applyCalls.recordCallStart(Thread.currentThread().threadId(), index);
   }
 
   void recordApplyEnd() {
-    runningCall = null;
+    applyCalls.recordCallEnd();
   }
 
   /** Returns whether this member could not act as the master, and so must be no candidate. */
-  boolean isApplyBlocked() {
-    ApplyCall call = runningCall;
-    return call != null && call.equals(blockedCall);
+  boolean hasBlockedThread() {
+    return applyCalls.isBlocked() || masterLoop.isBlocked();
   }
 
   @Override
@@ -80,7 +70,7 @@ final class MemberWatchdog implements AutoCloseable {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
         awaitUnlocked();
-        checkApplyThread();
+        checkThreads();
       }
     } catch (InterruptedException e) {
       // The journal is closing.
@@ -104,27 +94,22 @@ final class MemberWatchdog implements AutoCloseable {
     }
   }
 
-  private void checkApplyThread() {
-    ApplyCall call = runningCall;
-    if (call == null) {
-      return;
-    }
-    long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(call.threadId());
-    if (!call.equals(observedCall)
-        || cpuNanos < 0
-        || cpuNanos - observedCpuNanos >= MIN_CPU_PROGRESS.toNanos()) {
-      observedCall = call;
-      observedCpuNanos = cpuNanos;
-      idleCheckCount = 0;
-    } else if (++idleCheckCount == CHECKS_UNTIL_APPLY_BLOCKED) {
-      logger.warn(
-          "The apply thread is blocked at index={}, so another voter must lead", call.index());
-      blockedCall = call;
-    }
-    if (isApplyBlocked() && node.isLeader(false) && state.getLatestPeerSets().voters().size() > 1) {
-      // The library's callback would wait for the apply thread.
-      leadership.stopLeading();
+  private void checkThreads() {
+    boolean isApplyNewlyBlocked = applyCalls.checkCall();
+    boolean isLoopNewlyBlocked = masterLoop.checkLoop();
+    if (hasBlockedThread() && node.isLeader(false) && state.getLatestPeerSets().voters().size() > 1) {
+      if (applyCalls.isBlocked()) {
+        // The library's callback would wait for the apply thread.
+        leadership.stopLeading();
+      }
       new RaftMember(node).abandonTerm(state.getMember().getTerm());
+    }
+    // These come last, because the event loop may be blocked on the log output.
+    if (isApplyNewlyBlocked) {
+      logger.warn("The apply thread is blocked, so another voter must lead");
+    }
+    if (isLoopNewlyBlocked) {
+      logger.warn("The master's event loop is blocked, so another voter must lead");
     }
   }
 }

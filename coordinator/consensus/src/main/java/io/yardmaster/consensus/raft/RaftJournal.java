@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -137,7 +138,8 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
             client,
             server,
             new JournalMetrics(registry),
-            new ConfirmationState(address, directory));
+            new ConfirmationState(address, directory),
+            new EventLoopProbe());
     RaftJournal<R> journal;
     try {
       journal = new RaftJournal<>(context, fatalErrorHandler);
@@ -150,6 +152,11 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
     journal.metrics.registerGauges(journal);
     journal.supervisor.start();
     return journal;
+  }
+
+  /** While the only thread of {@code loop} is blocked, this member leaves leadership to others. */
+  public void watchMasterLoop(Executor loop) {
+    context.masterLoop().watchLoop(loop);
   }
 
   @Override

@@ -84,7 +84,7 @@ final class RaftRequestSender {
       case AppendEntriesRequest request ->
           invocation.send(
               isHeartbeat(request) ? RaftMethod.HEARTBEAT : RaftMethod.APPEND_ENTRIES, request);
-      case RequestVoteRequest _ when state.isRecovering() || watchdog.isApplyBlocked() ->
+      case RequestVoteRequest _ when state.isRecovering() || watchdog.hasBlockedThread() ->
           invocation.fail(
               new YardmasterException(
                   ErrorCode.UNAVAILABLE, "A recovering or blocked member is no candidate"));

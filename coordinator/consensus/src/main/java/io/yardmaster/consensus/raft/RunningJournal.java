@@ -98,6 +98,7 @@ final class RunningJournal implements AutoCloseable {
             node,
             state,
             leadership,
+            context.masterLoop(),
             settings.get(ConsensusSettings.ELECTION_TIMEOUT),
             fatalErrorHandler);
     reachability = new LeaderReachability(context.client(), state);

@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.common.ThreadEventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -58,6 +59,25 @@ class StalledMemberTest extends JournalFixture {
     }
     assertNothingLost();
     runOnLeader(journal -> journal.transferLeadership(Optional.of(leader.address)));
+  }
+
+  @Test
+  @Tag("long")
+  void leaderWithBlockedEventLoopStepsDownAndResumesAsFollower() {
+    TestMember leader = startCluster(3);
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    try (ThreadEventLoop loop = new ThreadEventLoop("master")) {
+      leader.getJournal().watchMasterLoop(loop::execute);
+      loop.execute(gate::join);
+      try {
+        waitForSuccessor(leader);
+        appendLines(1);
+      } finally {
+        gate.complete(null);
+      }
+      assertNothingLost();
+      runOnLeader(journal -> journal.transferLeadership(Optional.of(leader.address)));
+    }
   }
 
   @Test
