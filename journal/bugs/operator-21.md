@@ -11,5 +11,5 @@ range.
 
 **Test.** `CatalogChangeRaceTest.recoveryDisplacesNoPartitionWithOtherKeys`.
 
-**What remains.** An ADD PARTITION of that name that is in flight at the same moment is not seen. Its empty partition goes to the
-recycle bin.
+**Second fix.** The check missed an ADD PARTITION of that name that was in flight. Other commands now wait, as commits do, for the
+two entries of a command with a barrier. `recoveryDisplacesNoPartitionInFlight` shows it.

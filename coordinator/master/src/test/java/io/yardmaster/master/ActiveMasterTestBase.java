@@ -101,13 +101,11 @@ abstract class ActiveMasterTestBase {
 
   @CanIgnoreReturnValue
   long addPartition(String name, long key) {
-    return executeCommand(
-            Command.newBuilder()
-                .setAddPartitions(
-                    Command.AddPartitions.newBuilder()
-                        .setTableId(liveId)
-                        .addPartitions(definePartition(name, key))))
-        .getPartitionIds(0);
+    return executeCommand(createAddPartition(name, key)).getPartitionIds(0);
+  }
+
+  Command.Builder createAddPartition(String name, long key) {
+    return Command.newBuilder().setAddPartitions(Command.AddPartitions.newBuilder().setTableId(liveId).addPartitions(definePartition(name, key)));
   }
 
   private static PartitionDefinition.Builder definePartition(String name, long key) {

@@ -1,5 +1,6 @@
 package io.yardmaster.master;
 
+import io.yardmaster.metadata.proto.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.OutcomeReply;
@@ -152,6 +153,24 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
         .contains("already exists");
     addPartition("p", 0);
     assertThat(executeCommand(Command.newBuilder().setRecover(recovery)).getErrorCode()).isEmpty();
+  }
+
+  @Test
+  void recoveryDisplacesNoPartitionInFlight() {
+    raiseFeatureLevel(3);
+    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
+    Command.Builder drop = Command.newBuilder();
+    drop.getDropPartitionsBuilder().setTableId(liveId).addNames("p");
+    executeCommand(drop);
+    Command.Builder recovery = Command.newBuilder();
+    recovery.getRecoverBuilder().setKind(RecycledObject.Kind.PARTITION).setParentId(liveId).setName("p");
+
+    CompletableFuture<OutcomeReply> recoveryReply = sendCommand(recovery);
+    // As a task, it arrives after the entry of the barrier has been appended.
+    Outcome addition = awaitOutcome(CompletableFuture.completedFuture(createAddPartition("p", 1)).thenComposeAsync(this::sendCommand, loop::execute));
+
+    assertThat(List.of(awaitOutcome(recoveryReply).getErrorCode(), addition.getErrorCode()))
+        .containsExactlyInAnyOrder("", "PARTITION_EXISTS");
   }
 
   @Test
