@@ -43,6 +43,8 @@ class AwaitedAdoptionTest {
       }
       for (String sql :
           List.of(
+              "SHOW DATABASES",
+              "SELECT table_name FROM information_schema.tables WHERE table_schema = 'freight'",
               "DROP TABLE IF EXISTS freight.scans",
               "DROP USER IF EXISTS sender",
               "CREATE DATABASE IF NOT EXISTS freight")) {

@@ -139,6 +139,7 @@ public final class VisibleCatalog {
 
   Stream<String> listDatabases() {
     MetadataImage image = context.getImage();
+    image.requireNoPendingAdoption();
     return Stream.concat(
             MysqlDatabase.isListed(context)
                 ? Stream.of(TableName.INFORMATION_SCHEMA, MysqlDatabase.NAME)
