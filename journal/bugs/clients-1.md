@@ -8,4 +8,5 @@
   clients was tried: `mariadb-dump` then fails for lack of `mysql.general_log`. The variable is accepted without effect, and the clause is printed.
 - **Cost.** None.
 - **Test.** `ClientProgramTest.dumpOfAllDatabasesRestoresIntoExistingOnes`, with both programs.
-- **Remains.** Behind a proxy that drops connection attributes, the dump is still empty.
+- **Second fix.** A proxy can drop those attributes, so the program is also known by a comment that it sends after its login:
+  `listsMysqlDatabaseAfterPreambleOfMysqldump`. No real proxy was run.

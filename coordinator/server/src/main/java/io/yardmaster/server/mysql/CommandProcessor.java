@@ -149,6 +149,7 @@ final class CommandProcessor implements AutoCloseable {
   private void executeQuery(QueryText query) {
     List<SqlText> statements = query.text().splitStatements();
     if (statements.isEmpty()) {
+      session.getState().recordEmptyCommand(query.text().sql());
       writeOk();
     } else if (statements.size() > 1 && !allowsMultipleStatements) {
       throw createError(

@@ -79,6 +79,11 @@ public final class Session {
     expectsMysqlDatabase = MysqlDatabase.isExpectedBy(attributes);
   }
 
+  /** Takes note of a command whose text {@code sql} has only comments. */
+  public void recordEmptyCommand(String sql) {
+    expectsMysqlDatabase |= sql.contains(MysqlDatabase.MYSQLDUMP_COMMENT);
+  }
+
   /** Throws if {@code rollback} cannot undo a write. The transaction ends in either case. */
   public void endTransaction(boolean rollback) {
     TransactionMode mode = transactionMode;

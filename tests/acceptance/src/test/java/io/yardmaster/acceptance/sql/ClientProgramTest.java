@@ -135,6 +135,16 @@ class ClientProgramTest {
     }
   }
 
+  /** A proxy can drop the connection attributes, but not this statement of Oracle's mysqldump. */
+  @Test
+  void listsMysqlDatabaseAfterPreambleOfMysqldump() {
+    String query = "SHOW DATABASES LIKE 'mysql';";
+    String preamble = "/*!80000 SET SESSION information_schema_stats_expiry=0 */;";
+
+    assertThat(runClient("mariadb", database, preamble + query)).endsWith("\nmysql\n");
+    assertThat(runClient("mariadb", database, query)).isEmpty();
+  }
+
   private String findDumpProgram(CommandLineClient client) throws Exception {
     return client == CommandLineClient.MARIADB
         ? "mariadb-dump"
