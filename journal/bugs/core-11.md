@@ -6,4 +6,4 @@ Found by an independent tester (a model) of the core. After a reboot with its di
 - **Fix:** It also waits for the observers in its log, and for the operator if one has applied more.
 - **Cost:** After a reboot, the only voter needs its observers or `force-recovery`.
 - **Test:** `ForcedRecoveryTest`.
-- **Remains:** A disk whose log and `peers` name no other coordinator cannot be detected.
+- **Remains:** A disk whose log and `peers` name no other coordinator has only the nodes to ask ([RA6](ra6.md)). No fix is possible if the lost entries left no trace there: `OutdatedJournalTest.waitsForOperatorWithDiskFromBeforeDefinition` is expected to fail.

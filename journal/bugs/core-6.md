@@ -6,4 +6,4 @@ Found by an independent tester (a model) of the core. One voter returned with it
 - **Fix:** A journal has an identity, and members of different journals refuse each other. [The design](../journal-identity.md) has the rules.
 - **Cost:** A descriptor in each Raft message. After a reboot, a voter with a foreign disk counts as silent.
 - **Test:** `JournalIdentityTest`.
-- **Remains:** It needs level 3. A foreign disk without an identity passes if its log ends before the identity entry. So does an old disk of the only voter, without observers.
+- **Remains:** It needs level 3. If the current journal began below that level, a foreign disk without an identity passes if its log ends before the identity entry. Its terms and indexes equal those of a member that was down during the raise, and released members send nothing else. Only the [metadata digest](rb9.md) can then find it. `observerWithForeignDiskWithoutIdentityIsRefilled` is expected to fail. An old disk of the only voter is [RA6](ra6.md).

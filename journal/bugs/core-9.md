@@ -7,4 +7,5 @@
 - **Cost.** None.
 - **Test.** `PersistentFaultTest.recreatesEmptyTabletOfDeadNodes`; `keepsReplicasOfDeadNodesThatHoldTheOnlyRows` guards the
   opposite case.
-- **Remains.** `TRUNCATE` still keeps such a partition. Decommission its dead nodes, or wait for `dead_node_grace_period`.
+- **By design.** As for any tablet, that repair starts after `dead_node_grace_period`, or once the dead nodes are decommissioned. `TRUNCATE`
+  keeps an unused partition, and so does not shorten the wait.

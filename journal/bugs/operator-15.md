@@ -6,4 +6,4 @@
 - **Fix.** `PrecisionCheck` scans the DATETIME columns of partitions with later loads, and reports the risk `WIDENED_COLUMN`.
 - **Cost.** A recovery reads those columns once.
 - **Test.** `RecoveredStateTest`.
-- **Remains.** A widened VARCHAR is not detected; writes of its longer values are rejected until it is widened again.
+- **Second fix.** It also compares the lengths of CHAR and VARCHAR columns: `reportsAStringColumnThatWasWidenedAfterTheBackup`.

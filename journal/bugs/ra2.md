@@ -15,3 +15,6 @@
   With backups disabled, five of the six cases of `PrecommitBackupTest` and 2 of 20 seeds failed. The recovery test was not seen failing.
 - **Remains.** A load that began below level 3 has no backup, and no call reads its staged rows. Nor has one before a final cut-over, because the
   previous coordinator could not take the hidden tablets back. A recovery frees the label of a pre-commit that lacks all copies of a tablet, even if its backup exists.
+  A load that was aborted after the export, and whose backup a node has yet to drop, leaves the same state. Keeping that one would let its label
+  commit rows that a retry has loaded, so the recovery only reports `LOST_PRECOMMIT`. `PrecommitRepairTest.keepsStagedPrecommitAtLevelTwo` and
+  `JournaledPrecommitExportTest.recoveryKeepsPrecommitThatHasOnlyItsBackup` are expected to fail.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.testing.NodeProbe;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** No node has the rows of a journaled pre-commit, so the manifest must. */
 class JournaledPrecommitExportTest {
@@ -65,16 +69,8 @@ class JournaledPrecommitExportTest {
   @Test
   @Tag("long")
   void recoveryKeepsBackupOfStagedPrecommit() {
-    long txnId =
-        precommitRow(
-            "staged",
-            IntStream.range(0, 20_000)
-                .mapToObj("0\t%d\t1"::formatted)
-                .collect(Collectors.joining("\n")));
-    Path manifestFile = fixture.resolveFile("backup.jsonl");
-    fixture.runCommand("export --output " + manifestFile).requireSuccess();
-    fixture.testCluster.replaceCoordinators();
-    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    long txnId = stagePrecommit();
+    Path manifestFile = exportAndLoseJournal();
     fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
 
     for (Member node : fixture.testCluster.getCluster().getNodes()) {
@@ -85,6 +81,45 @@ class JournaledPrecommitExportTest {
 
     assertThat(finishLoad(txnId, "commit")).isEqualTo("VISIBLE");
     assertThat(fixture.queryRows("events")).hasSize(20_000);
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "RA2: a pre-commit without staged copies looks aborted, although it has a backup",
+      withExceptions = AssertionFailedError.class)
+  void recoveryKeepsPrecommitThatHasOnlyItsBackup() throws IOException {
+    long txnId = stagePrecommit();
+    Path manifestFile = exportAndLoseJournal();
+    // This leaves what disk losses leave if repair has cloned the tablets, but restaged nothing.
+    for (Member node : fixture.cluster.getNodes()) {
+      try (NodeProbe probe = new NodeProbe(node)) {
+        Request.Builder request = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
+        request.getAbortTransactionsBuilder().addTxnIds(txnId);
+        var _ = probe.sendRead(request);
+      }
+    }
+
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    assertThat(fixture.getClient().fetchLoadState("freight", "staged")).isEqualTo("PRECOMMITTED");
+  }
+
+  private long stagePrecommit() {
+    return precommitRow(
+        "staged",
+        IntStream.range(0, 20_000)
+            .mapToObj("0\t%d\t1"::formatted)
+            .collect(Collectors.joining("\n")));
+  }
+
+  /** Returns the manifest, with which the nodes are fenced. */
+  private Path exportAndLoseJournal() {
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    return manifestFile;
   }
 
   private long precommitRow(String label, String row) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 @Tag("long")
 class LaggingSurvivorTest {
@@ -47,6 +49,27 @@ class LaggingSurvivorTest {
       Files.move(movedDirectory, master.dataDirectory());
       fixture.exportDisk(master, file).requireSuccess();
       assertThat(file).content().contains("last_load");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-24: DDL without a later load or backup leaves no trace",
+      withExceptions = AssertionFailedError.class)
+  void refusesAVoterThatMissedOnlyDefinitions() throws IOException {
+    try (CutOverFixture fixture = new CutOverFixture(TestCluster.builder().setNodeCount(1))) {
+      fixture.adoptTier();
+      List<Member> voters = fixture.cluster.getCoordinators();
+      Member master = fixture.cluster.waitForMaster();
+      Member follower = voters.get((voters.indexOf(master) + 1) % 3);
+      follower.client().executeSql("CREATE USER auditor IDENTIFIED BY 'secret'");
+      fixture.cluster.getProcess(follower).kill();
+      master.client().executeSql("DROP USER auditor");
+      MemberProcess.killAll(Lists.transform(voters, fixture.cluster::getProcess));
+
+      int exitCode = fixture.exportDisk(follower, fixture.resolveFile("survivor.jsonl")).exitCode();
+
+      assertThat(exitCode).isEqualTo(1);
     }
   }
 

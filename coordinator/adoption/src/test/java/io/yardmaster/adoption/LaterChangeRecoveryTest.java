@@ -47,6 +47,11 @@ class LaterChangeRecoveryTest {
         "ALTER SYSTEM FINALIZE CUTOVER",
         "CREATE TABLE freight.scans (k INT)" + LAYOUT,
         "CREATE TABLE freight.totals (k INT, amount BIGINT SUM) AGGREGATE KEY(k)" + LAYOUT,
+        """
+        CREATE TABLE freight.retained (k DATE) PARTITION BY RANGE(k) ()
+        DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1', 'dynamic_partition.time_unit' = 'DAY',
+        'dynamic_partition.prefix' = 'p', 'dynamic_partition.start' = '-3', 'dynamic_partition.end' = '1')
+        """,
         "CREATE USER auditor IDENTIFIED BY 'secret'",
         "GRANT SELECT_PRIV ON freight.* TO auditor");
     for (String table : List.of("extended", "dropped", "truncated", "renamed")) {
@@ -66,6 +71,7 @@ class LaterChangeRecoveryTest {
         "DROP TABLE freight.dropped",
         "TRUNCATE TABLE freight.truncated",
         "ALTER TABLE freight.renamed RENAME new_name",
+        "ALTER TABLE freight.retained SET ('dynamic_partition.start' = '-300')",
         "REVOKE SELECT_PRIV ON freight.* FROM auditor",
         "INSERT INTO freight.scans WITH LABEL later_load VALUES (2)");
     var _ = precommitRows("scans", "later_precommit", "3");
@@ -156,6 +162,15 @@ class LaterChangeRecoveryTest {
       withExceptions = AssertionError.class)
   void laterRevocationIsKept() {
     assertThat(queryValues("SHOW GRANTS FOR auditor").toString()).doesNotContain("freight");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "OPERATOR-17: a retention that was extended after the backup leaves no trace on the nodes",
+      withExceptions = AssertionError.class)
+  void laterRetentionIsKept() {
+    assertThat(queryValues("SHOW CREATE TABLE freight.retained").toString()).contains("\"-300\"");
   }
 
   private long precommitRows(String table, String label, String body) {

@@ -105,7 +105,11 @@ abstract class ActiveMasterTestBase {
   }
 
   Command.Builder createAddPartition(String name, long key) {
-    return Command.newBuilder().setAddPartitions(Command.AddPartitions.newBuilder().setTableId(liveId).addPartitions(definePartition(name, key)));
+    return Command.newBuilder()
+        .setAddPartitions(
+            Command.AddPartitions.newBuilder()
+                .setTableId(liveId)
+                .addPartitions(definePartition(name, key)));
   }
 
   private static PartitionDefinition.Builder definePartition(String name, long key) {

@@ -1,6 +1,5 @@
 package io.yardmaster.master;
 
-import io.yardmaster.metadata.proto.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.OutcomeReply;
@@ -8,6 +7,7 @@ import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Column;
@@ -163,11 +163,18 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     drop.getDropPartitionsBuilder().setTableId(liveId).addNames("p");
     executeCommand(drop);
     Command.Builder recovery = Command.newBuilder();
-    recovery.getRecoverBuilder().setKind(RecycledObject.Kind.PARTITION).setParentId(liveId).setName("p");
+    recovery
+        .getRecoverBuilder()
+        .setKind(RecycledObject.Kind.PARTITION)
+        .setParentId(liveId)
+        .setName("p");
 
     CompletableFuture<OutcomeReply> recoveryReply = sendCommand(recovery);
     // As a task, it arrives after the entry of the barrier has been appended.
-    Outcome addition = awaitOutcome(CompletableFuture.completedFuture(createAddPartition("p", 1)).thenComposeAsync(this::sendCommand, loop::execute));
+    Outcome addition =
+        awaitOutcome(
+            CompletableFuture.completedFuture(createAddPartition("p", 1))
+                .thenComposeAsync(this::sendCommand, loop::execute));
 
     assertThat(List.of(awaitOutcome(recoveryReply).getErrorCode(), addition.getErrorCode()))
         .containsExactlyInAnyOrder("", "PARTITION_EXISTS");

@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects a blocked apply thread or master event loop, and a lock that the library has leaked. It counts its own checks
- * instead of reading a clock, so a paused or CPU-starved process triggers nothing. Thread-safe.
+ * Detects a blocked apply thread or master event loop, and a lock that the library has leaked. It
+ * counts its own checks instead of reading a clock, so a paused or CPU-starved process triggers
+ * nothing. Thread-safe.
  */
 final class MemberWatchdog implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MemberWatchdog.class);
@@ -97,7 +98,9 @@ final class MemberWatchdog implements AutoCloseable {
   private void checkThreads() {
     boolean isApplyNewlyBlocked = applyCalls.checkCall();
     boolean isLoopNewlyBlocked = masterLoop.checkLoop();
-    if (hasBlockedThread() && node.isLeader(false) && state.getLatestPeerSets().voters().size() > 1) {
+    if (hasBlockedThread()
+        && node.isLeader(false)
+        && state.getLatestPeerSets().voters().size() > 1) {
       if (applyCalls.isBlocked()) {
         // The library's callback would wait for the apply thread.
         leadership.stopLeading();

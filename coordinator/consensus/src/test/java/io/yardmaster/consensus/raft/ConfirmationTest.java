@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.common.Epochs;
+import io.yardmaster.consensus.JournalStatus;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Losses that no poll of the voters reveals. */
 class ConfirmationTest extends JournalFixture {
@@ -138,8 +141,41 @@ class ConfirmationTest extends JournalFixture {
     assertNothingLost();
   }
 
-  /** Reboots three voters with outdated disks, and returns the leader that reports the loss. */
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value =
+          "JOURNAL-12: before a loss is reported, the entries of a restored disk look uncommitted",
+      withExceptions = AssertionFailedError.class)
+  void currentDiskRestoredBeforeLossReportKeepsItsEntries() throws IOException {
+    TestMember leader = electLeaderOnOutdatedDisks();
+    TestMember restoredVoter = listOthers(leader).getFirst();
+    restoredVoter.rebootMachine();
+    restoreCurrentDisk(restoredVoter);
+    restoredVoter.disableConfirmation();
+
+    restoredVoter.start();
+
+    waitUntil(
+        "the voter applies entries or waits",
+        () -> {
+          JournalStatus status = restoredVoter.getJournal().getStatus();
+          return status.appliedIndex() > 0 || status.detail().contains("outdated");
+        });
+    assertThat(restoredVoter.getJournal().getStatus().appliedIndex())
+        .as("the index up to which it has applied the outdated leader's log")
+        .isEqualTo(0);
+  }
+
+  /** Returns the leader that reports the loss. */
   private TestMember startOnOutdatedDisks() throws IOException {
+    TestMember leader = electLeaderOnOutdatedDisks();
+    leader.getJournal().findPendingConfirmation().orElseThrow().reportLoss("version=7");
+    return leader;
+  }
+
+  /** Reboots three voters with outdated disks. */
+  private TestMember electLeaderOnOutdatedDisks() throws IOException {
     startCluster(3);
     appendLines(1);
     assertNothingLost();
@@ -167,7 +203,6 @@ class ConfirmationTest extends JournalFixture {
       members.forEach(TestMember::start);
       leader = waitForUnconfirmedLeader();
     } while (leader.getJournal().getStatus().term() <= currentTerm);
-    leader.getJournal().findPendingConfirmation().orElseThrow().reportLoss("version=7");
     return leader;
   }
 

@@ -9,7 +9,10 @@ import io.yardmaster.consensus.MemberRole;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Disks of another journal at a member's address. */
 class JournalIdentityTest extends JournalFixture {
@@ -121,6 +124,37 @@ class JournalIdentityTest extends JournalFixture {
     assertNothingLost();
     assertThat(observer.readLines().join()).hasSameElementsAs(acknowledgedLines);
     assertThat(listFiles(observer.journalDirectory.root(), "damaged-*")).hasSize(1);
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "CORE-6: a foreign log without an identity passes for a lagging one",
+      withExceptions = AssertionFailedError.class)
+  void observerWithForeignDiskWithoutIdentityIsRefilled() throws IOException {
+    TestMember voter = startCluster(1);
+    voter.deferIdentity();
+    bootstrapAgain(voter);
+    voter.start();
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    appendLines(1);
+    assertNothingLost();
+    observer.kill();
+    bootstrapAgain(voter);
+    acknowledgedLines.clear();
+    voter.start();
+    for (int i = 0; i < 20; i++) {
+      appendLines(1);
+    }
+    voter.appendLine(ListStateMachine.IDENTITY_LINE).join();
+    long identityIndex = voter.getStateMachine().getLines().size() + 2L;
+    waitUntil("an identity", () -> voter.getJournal().getStatus().appliedIndex() >= identityIndex);
+
+    observer.start();
+    runOnLeader(journal -> journal.addMember(observer.address, MemberRole.OBSERVER));
+
+    assertThat(waitForValue("a read", () -> tryReadLines(observer)))
+        .isEqualTo(voter.readLines().join());
   }
 
   /** Backs up a journal, replaces it with a shorter one, and returns the new leader. */

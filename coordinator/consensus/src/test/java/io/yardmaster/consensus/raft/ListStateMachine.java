@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Keeps every entry as a line of text; an entry's outcome is the number of lines. */
 final class ListStateMachine implements JournalStateMachine<Integer> {
+  static final String IDENTITY_LINE = "identity";
+
   /** A shared file of this size fails its own checksums. */
   static final int DAMAGED_FILE_BYTES = 13;
 
@@ -22,6 +24,7 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
   private final List<String> lines = new ArrayList<>();
   private final Path sharedFile;
   private final int formatVersion;
+  private volatile boolean defersIdentity;
   private volatile CompletableFuture<Void> applyGate = CompletableFuture.allOf();
 
   /** If {@code sharedFile} exists, every snapshot has a hard link to it. */
@@ -64,6 +67,16 @@ final class ListStateMachine implements JournalStateMachine<Integer> {
     return isCheckedOnRead(file) && Files.size(file) == DAMAGED_FILE_BYTES
         ? Optional.of("block checksum mismatch")
         : Optional.empty();
+  }
+
+  @Override
+  public boolean supportsJournalIdentity() {
+    return !defersIdentity || getLines().contains(IDENTITY_LINE);
+  }
+
+  /** Imitates a feature level without identities, until {@link #IDENTITY_LINE} is applied. */
+  void deferIdentity() {
+    defersIdentity = true;
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.yardmaster.consensus.raft;
 
-import io.yardmaster.common.ThreadEventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.consensus.ConsensusSettings;
 import io.yardmaster.consensus.JournalStatus;
 import java.io.IOException;

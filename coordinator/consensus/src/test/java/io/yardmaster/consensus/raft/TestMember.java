@@ -60,6 +60,7 @@ final class TestMember implements PeerClient {
   private volatile int maxCopiedFileCount = Integer.MAX_VALUE;
   private Settings settings;
   private boolean confirmsJournal = true;
+  private boolean defersIdentity;
   private int formatVersion = JournalStateMachine.FIRST_FORMAT_VERSION;
   private NettyTransport transport;
   private volatile boolean running;
@@ -95,6 +96,9 @@ final class TestMember implements PeerClient {
     MeterRegistry registry = new SimpleMeterRegistry();
     transport = NettyTransport.start(settings, registry);
     stateMachine = new ListStateMachine(getSharedFile(), formatVersion);
+    if (defersIdentity) {
+      stateMachine.deferIdentity();
+    }
     running = true;
     journal =
         RaftJournal.start(settings, stateMachine, this, transport, registry, fatalError::complete);
@@ -117,6 +121,11 @@ final class TestMember implements PeerClient {
   /** From the next start on, leaves a pending confirmation to the test. */
   void disableConfirmation() {
     confirmsJournal = false;
+  }
+
+  /** Applies {@link ListStateMachine#deferIdentity} from the next start on. */
+  void deferIdentity() {
+    defersIdentity = true;
   }
 
   void enableConfirmation() {

@@ -105,7 +105,8 @@ public final class TransactionManager {
    */
   public void orderCommand(Command command, Consumer<Runnable> execution) {
     if (!CatalogConflicts.needsBarrier(command, term.getImage())) {
-      // In flight, it would be missing from the image against which an exclusive command is checked.
+      // In flight, it would be missing from the image against which an exclusive command is
+      // checked.
       barrier.runShared(() -> execution.accept(() -> {}));
       return;
     }

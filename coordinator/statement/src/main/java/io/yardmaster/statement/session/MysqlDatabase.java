@@ -14,7 +14,8 @@ public final class MysqlDatabase {
   public static final String NAME = "mysql";
 
   /** Only that program sends it, which identifies it if a proxy drops the connection attributes. */
-  static final String MYSQLDUMP_COMMENT = "/*!80000 SET SESSION information_schema_stats_expiry=0 */";
+  static final String MYSQLDUMP_COMMENT =
+      "/*!80000 SET SESSION information_schema_stats_expiry=0 */";
 
   private MysqlDatabase() {}
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 class OutdatedJournalTest {
   private static final String COUNT_QUERY = "SELECT COUNT(*) FROM t";
+  private static final String LEVEL_TWO_TAG = "feature-level-2";
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -34,11 +36,13 @@ class OutdatedJournalTest {
   private IssueDatabase database;
 
   @BeforeEach
-  void startCluster() {
+  void startCluster(TestInfo test) {
     cluster =
         TestCluster.builder()
             .setCoordinatorCount(1)
             .setNodeCount(1)
+            .putCoordinatorSetting(
+                "bootstrap_feature_level", test.getTags().contains(LEVEL_TWO_TAG) ? "2" : "3")
             .putCoordinatorSetting("watermark_directory", directory.resolve("watermark").toString())
             .start();
     voter = cluster.getCluster().getCoordinators().getFirst();
@@ -97,11 +101,27 @@ class OutdatedJournalTest {
   @Test
   void waitsForOperatorWithDiskFromBeforeStagedPrecommit() {
     database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
-    restoreOldDisk();
 
-    cluster.getCluster().startMember(voter);
+    assertOldDiskIsDetected();
+  }
 
-    assertThat(waitForDecision()).contains("force-recovery");
+  @Test
+  @Tag(LEVEL_TWO_TAG)
+  @ExpectedToFail(
+      value = "JOURNAL-14: staged rowsets without a backup prove no loss",
+      withExceptions = KnownIssueError.class)
+  void waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup() {
+    waitsForOperatorWithDiskFromBeforeStagedPrecommit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-11, RA6: no other member knows of an only voter's lost definitions",
+      withExceptions = KnownIssueError.class)
+  void waitsForOperatorWithDiskFromBeforeDefinition() {
+    database.executeSql("CREATE DATABASE lost");
+
+    assertOldDiskIsDetected();
   }
 
   @Test
@@ -133,6 +153,13 @@ class OutdatedJournalTest {
   void waitsForOperatorIfZeroedEndOfLogHeldDefinition() throws IOException {
     rebootWithZeroedEntries(() -> database.executeSql("CREATE DATABASE lost"));
 
+    String health = waitForDecision();
+    assertCorrectBehavior(() -> assertThat(health).contains("force-recovery"));
+  }
+
+  private void assertOldDiskIsDetected() {
+    restoreOldDisk();
+    cluster.getCluster().startMember(voter);
     String health = waitForDecision();
     assertCorrectBehavior(() -> assertThat(health).contains("force-recovery"));
   }
