@@ -38,7 +38,8 @@ the known ids and whose number equals the generation modulo 256. Two recoveries 
 
 The first master after a forced recovery sees that its term is in a new range. Before it begins its epoch, it reads the nodes'
 epochs, and passes a generation that an earlier recovery from the same disk has used. It never passes a fence, since the nodes then
-belong to another journal. `BeginEpoch` moves the allocators and records the skipped ids. Replicas and staged rowsets with those ids are never deleted.
+belong to another journal. If they know a recovery in its term's range, it needs an order of its own ([HISTORY-13](bugs/history-13.md)).
+`BeginEpoch` moves the allocators and records the skipped ids. Replicas and staged rowsets with those ids are never deleted.
 
 That record needs level 3. Below it, the master raises the level if a node has an epoch that the journal has forgotten,
 which proves the disk outdated. Otherwise it leaves the level and the allocators alone, as after a plain power loss.

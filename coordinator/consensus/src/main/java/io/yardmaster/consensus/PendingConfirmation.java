@@ -8,6 +8,9 @@ public interface PendingConfirmation {
   /** Nothing outside the journal shows a lost entry, or an operator has accepted the loss. */
   void confirmJournal();
 
+  /** Returns whether this process got the order for the forced recovery that began {@code term}. */
+  boolean hasRecoveryOrder(long term);
+
   /** Makes this leader wait for {@code force-recovery}. {@code evidence} is for the operator. */
   void reportLoss(String evidence);
 }

@@ -28,6 +28,15 @@ final class ForcedRecovery {
     return Epochs.countForcedRecoveries(lastTerm, raftTerm) > 0;
   }
 
+  /**
+   * Returns whether a forgotten recovery has used the range of {@code raftTerm}. The term then
+   * proves no order, because any member that knows that recovery can have passed it on.
+   */
+  static boolean isTermRangeUsed(MetadataImage image, long raftTerm, long nodeEpoch) {
+    return Epochs.countForcedRecoveries(nodeEpoch, image.cluster().getEpochOffset() + raftTerm)
+        <= 0;
+  }
+
   void readEpochs() {
     new NodePoll(term, this::recordEpoch, () -> callback.accept(highestEpoch)).pollNodes();
   }

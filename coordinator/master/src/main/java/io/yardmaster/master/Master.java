@@ -148,16 +148,33 @@ public final class Master implements LeadershipListener {
     Term newTerm = replaceTerm(raftTerm);
     Optional<PendingConfirmation> confirmation = environment.journal().findPendingConfirmation();
     if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)) {
-      confirmation.ifPresent(PendingConfirmation::confirmJournal);
       logger.info("Reading the nodes' epochs after a forced recovery");
-      // The term is replaced because it takes those calls for the nodes' first heartbeats.
-      new ForcedRecovery(newTerm, epoch -> beginForcedEpoch(replaceTerm(raftTerm), epoch))
+      new ForcedRecovery(
+              newTerm, epoch -> finishForcedRecovery(newTerm, raftTerm, confirmation, epoch))
           .readEpochs();
     } else if (confirmation.isPresent()) {
       confirmAndBeginEpoch(newTerm, raftTerm, confirmation.get());
     } else {
       beginEpoch(newTerm, BeginEpoch.newBuilder());
     }
+  }
+
+  private void finishForcedRecovery(
+      Term checkTerm, long raftTerm, Optional<PendingConfirmation> confirmation, long nodeEpoch) {
+    MetadataImage image = checkTerm.getImage();
+    if (confirmation.isPresent()
+        && !confirmation.get().hasRecoveryOrder(raftTerm)
+        && ForcedRecovery.isTermRangeUsed(image, raftTerm, nodeEpoch)) {
+      confirmation
+          .get()
+          .reportLoss(
+              "a node has epoch=%d of a forced recovery, and the journal ends in epoch=%d"
+                  .formatted(nodeEpoch, image.epoch()));
+      return;
+    }
+    confirmation.ifPresent(PendingConfirmation::confirmJournal);
+    // The term is replaced because it takes the calls that read the epochs for first heartbeats.
+    beginForcedEpoch(replaceTerm(raftTerm), nodeEpoch);
   }
 
   private void confirmAndBeginEpoch(

@@ -174,7 +174,7 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
     Outcome addition =
         awaitOutcome(
             CompletableFuture.completedFuture(createAddPartition("p", 1))
-                .thenComposeAsync(this::sendCommand, loop::execute));
+                .thenComposeAsync(this::sendCommand, loop));
 
     assertThat(List.of(awaitOutcome(recoveryReply).getErrorCode(), addition.getErrorCode()))
         .containsExactlyInAnyOrder("", "PARTITION_EXISTS");

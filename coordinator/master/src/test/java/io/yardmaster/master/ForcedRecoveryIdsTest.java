@@ -6,18 +6,24 @@ import com.google.common.reflect.Reflection;
 import io.yardmaster.cluster.LocalMetadataView;
 import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ThreadEventLoop;
+import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.master.warmup.StubEnvironment;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.BeginEpoch;
 import io.yardmaster.metadata.proto.JournalEntry;
+import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Reply;
 import io.yardmaster.rpc.StorageClient;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ForcedRecoveryIdsTest {
   private static final long CLUSTER_ID = 7;
@@ -65,8 +71,55 @@ class ForcedRecoveryIdsTest {
     assertThat(outdated.nextId()).isGreaterThan(1L << 32);
   }
 
-  /** Starts a master in a forced term, on a journal with one node whose last epoch is 1. */
+  @ParameterizedTest
+  @CsvSource({"false, false, false", "true, true, false", "true, false, true"})
+  void reportsLossIfTermMayBeThatOfForgottenRecovery(
+      boolean hasForcedNodeEpoch, boolean hasOrder, boolean expectsLossReport) {
+    StubConfirmation confirmation = new StubConfirmation(hasOrder, new CompletableFuture<>());
+
+    History history = startMaster(3, hasForcedNodeEpoch ? FORCED_TERM : 2, confirmation);
+
+    assertThat(confirmation.lossReport().isDone()).isEqualTo(expectsLossReport);
+    assertThat(history.image().epoch() == 1).isEqualTo(expectsLossReport);
+  }
+
+  private record StubConfirmation(boolean hasOrder, CompletableFuture<String> lossReport)
+      implements PendingConfirmation {
+    @Override
+    public void confirmJournal() {}
+
+    @Override
+    public boolean hasRecoveryOrder(long term) {
+      return hasOrder;
+    }
+
+    @Override
+    public void reportLoss(String evidence) {
+      lossReport.complete(evidence);
+    }
+  }
+
   private static History forceRecovery(int featureLevel, long nodeEpoch) {
+    return startMaster(
+        featureLevel,
+        nodeEpoch,
+        new StubConfirmation(/* hasOrder= */ true, new CompletableFuture<>()));
+  }
+
+  @SuppressWarnings("unchecked") // The proxy forwards to a journal of that type.
+  private static MetadataJournal<AppliedEntry> addConfirmation(
+      MetadataJournal<AppliedEntry> journal, PendingConfirmation confirmation) {
+    return Reflection.newProxy(
+        MetadataJournal.class,
+        (_, method, arguments) ->
+            method.getName().equals("findPendingConfirmation")
+                ? Optional.of(confirmation)
+                : method.invoke(journal, arguments));
+  }
+
+  /** Starts a master in a forced term, on a journal with one node whose last epoch is 1. */
+  private static History startMaster(
+      int featureLevel, long nodeEpoch, StubConfirmation confirmation) {
     try (ThreadEventLoop loop = new ThreadEventLoop("test")) {
       MasterEnvironment stubs = StubEnvironment.create(loop);
       JournalEntry.Builder entry = JournalEntry.newBuilder().setFormatVersion(featureLevel);
@@ -92,7 +145,7 @@ class ForcedRecoveryIdsTest {
                   loop,
                   stubs.random(),
                   stubs.stateMachine(),
-                  stubs.journal(),
+                  addConfirmation(stubs.journal(), confirmation),
                   nodes,
                   stubs.peerClient(),
                   stubs.peerServer(),
@@ -104,6 +157,9 @@ class ForcedRecoveryIdsTest {
           .getHistory(
               new LocalMetadataView(stubs.stateMachine(), stubs.journal(), loop)
                   .awaitImage(image -> image.epoch() > 1, Duration.ofSeconds(30))
+                  .applyToEither(
+                      confirmation.lossReport().thenApply(_ -> stubs.stateMachine().getImage()),
+                      image -> image)
                   .join());
     }
   }

@@ -172,7 +172,7 @@ public final class Coordinator implements AutoCloseable {
                 settings, stateMachine, transport, transport, registry, Coordinator::haltProcess));
     ExecutorService backgroundExecutor = startExecutor("master-background");
     ThreadEventLoop masterLoop = addComponent(transport.createEventLoop(IoThread.MASTER));
-    journal.watchMasterLoop(masterLoop::execute);
+    journal.watchMasterLoop(masterLoop);
     return Master.start(
         new MasterEnvironment(
             limitCatalogToHeap(),

@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
@@ -28,6 +29,7 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   private volatile boolean unconfirmed;
   private volatile String lossEvidence = "";
   private volatile long lossReportTerm;
+  private volatile long orderedTerm;
   private long lastLedTerm;
 
   ConfirmationState(String ownAddress, JournalDirectory directory) {
@@ -90,6 +92,16 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
         ? "Comparing the journal with the storage nodes, because voters have rebooted or lost files."
         : "The journal has lost committed entries: %s. Restore the current disks of all voters; otherwise 'yardmaster force-recovery --config FILE' on the coordinator at %s continues without those entries."
             .formatted(evidence, ownAddress);
+  }
+
+  /** Records the term that this member chose for an operator's order; 0 means none. */
+  void recordRecoveryOrder(long term) {
+    orderedTerm = term;
+  }
+
+  @Override
+  public boolean hasRecoveryOrder(long term) {
+    return orderedTerm != 0 && Epochs.countForcedRecoveries(orderedTerm, term) == 0;
   }
 
   @Override

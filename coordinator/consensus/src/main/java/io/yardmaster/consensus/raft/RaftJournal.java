@@ -287,6 +287,7 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       while (!voterRecovery.tryPrepareStart(router::getSenderAddresses)) {
         voterRecovery = inspectDisk();
       }
+      confirmation.recordRecoveryOrder(voterRecovery.getForcedTerm());
       DurableState durableState = requireNonNull(state);
       context.directory().createStorageDirectories();
       RunningJournal journal;
@@ -300,7 +301,11 @@ public final class RaftJournal<R> implements MetadataJournal<R>, AutoCloseable {
       running = journal;
       leadership.enableAppends();
       Thread.ofPlatform().name("journal-verifier").daemon().start(this::verifyDeferredFiles);
-      LongConsumer termRaiser = term -> journal.getMember().abandonTerm(term - 1);
+      LongConsumer termRaiser =
+          term -> {
+            confirmation.recordRecoveryOrder(term);
+            journal.getMember().abandonTerm(term - 1);
+          };
       while (!closed && fatalError.get() == null) {
         journal.runMaintenance(voterRecovery.getKnownAddresses());
         confirmation.storeLossReport(durableState);

@@ -198,6 +198,11 @@ public final class VoterRecovery {
     }
   }
 
+  /** Returns the term that an operator's order has made this member start in, or 0. */
+  public long getForcedTerm() {
+    return forcedTerm;
+  }
+
   /** Returns what the member waits for and what an operator can do, or an empty string. */
   public String getWaitReason() {
     return waitReason;

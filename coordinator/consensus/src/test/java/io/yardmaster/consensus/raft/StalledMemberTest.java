@@ -67,7 +67,7 @@ class StalledMemberTest extends JournalFixture {
     TestMember leader = startCluster(3);
     CompletableFuture<Void> gate = new CompletableFuture<>();
     try (ThreadEventLoop loop = new ThreadEventLoop("master")) {
-      leader.getJournal().watchMasterLoop(loop::execute);
+      leader.getJournal().watchMasterLoop(loop);
       loop.execute(gate::join);
       try {
         waitForSuccessor(leader);

@@ -111,7 +111,9 @@ class OutdatedJournalTest {
       value = "JOURNAL-14: staged rowsets without a backup prove no loss",
       withExceptions = KnownIssueError.class)
   void waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup() {
-    waitsForOperatorWithDiskFromBeforeStagedPrecommit();
+    database.loadRows("t", "2\n".repeat(200_000), "two_phase_commit:true");
+
+    assertOldDiskIsDetected();
   }
 
   @Test

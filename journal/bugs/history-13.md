@@ -1,0 +1,9 @@
+# HISTORY-13. An observer's term starts a forced recovery that nobody ordered
+
+Found by an independent tester (a model) of request histories. The voters rebooted with disks from before an earlier forced recovery, while an observer kept running. They answered without two acknowledged loads, and reported no loss.
+
+- **Cause:** The master took a term in a new range for the operator's order, and skipped the comparison with the nodes. The observer had passed on the term of the earlier recovery.
+- **Fix:** If a node has an epoch of that range or a later one, the master reports a loss, unless its own process got the order. This holds whichever member passed the term on.
+- **Cost:** A second forced recovery from the same old disks needs another order if a voter without one is elected. Reads after a forced recovery wait until the nodes' epochs are read.
+- **Test:** `ForcedRecoveryIdsTest.reportsLossIfTermMayBeThatOfForgottenRecovery`.
+- **Remains:** Nodes that a later recovery into a new journal has fenced no longer have that epoch. That case also needs a member of the replaced journal that still runs. It was only read, and has no test.
