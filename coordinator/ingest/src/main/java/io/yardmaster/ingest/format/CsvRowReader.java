@@ -2,10 +2,13 @@ package io.yardmaster.ingest.format;
 
 import static io.yardmaster.ingest.format.InvalidRowException.abbreviateText;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.InputFormat.Csv;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowReader {
   static final Text NULL_TEXT = Text.of("\\N");
   private static final Text DOUBLE_QUOTE = Text.of("\"");
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
   private static final String COMMON_SEPARATORS = ",;|\t";
 
   private final Csv format;
@@ -38,6 +42,9 @@ final class CsvRowReader {
 
   /** The index in {@code fields} of each value. */
   private int[] fieldIndexes;
+
+  /** The values of the header rows, which concatenated files repeat. */
+  private final List<List<Text>> headerRows = new ArrayList<>();
 
   /** Whether a skipped line has a text for each field. */
   private boolean mayHaveSkippedHeader;
@@ -86,9 +93,12 @@ final class CsvRowReader {
           if (recordCount > format.headerRowCount()) {
             fillRow(line, quoted, recordCount == 1);
             consumer.acceptRow(lineNumber, row);
-          } else if (recordCount == 1) {
-            fieldIndexes = mapHeader(line);
-            declareDeleteMarkers();
+          } else {
+            if (recordCount == 1) {
+              fieldIndexes = mapHeader(line);
+              declareDeleteMarkers();
+            }
+            addHeaderRow();
           }
         }
       } catch (InvalidRowException e) {
@@ -183,6 +193,7 @@ final class CsvRowReader {
       throw new InvalidRowException(
           "the row holds the column names; set the header format:csv_with_names");
     }
+    checkRepeatedHeader();
     row.clear();
     int emptyCount = 0;
     for (int i = 0; i < fieldIndexes.length; i++) {
@@ -299,6 +310,44 @@ final class CsvRowReader {
       throw new InvalidRowException(
           "the skipped line lists the columns in another order than %s; set format:csv_with_names"
               .formatted(abbreviateText(fields.names().toString())));
+    }
+    if (namesAllFields()) {
+      addHeaderRow();
+    }
+  }
+
+  /** A single name is a plausible value too. */
+  private void addHeaderRow() {
+    if (values.size() > 1 && values.size() == fieldIndexes.length && !values.contains(null)) {
+      headerRows.add(values.stream().map(value -> requireNonNull(value).copy()).toList());
+    }
+  }
+
+  private void checkRepeatedHeader() throws InvalidRowException {
+    Text lastValue = values.getLast();
+    for (List<Text> header : headerRows) {
+      if (lastValue == null || header.stream().noneMatch(lastValue::contentEquals)) {
+        continue;
+      }
+      List<String> names = Lists.transform(header, Text::toString);
+      List<String> texts =
+          values.stream()
+              .map(
+                  value ->
+                      BYTE_ORDER_MARK.trimLeadingFrom(
+                          requireNonNullElse(value, NULL_TEXT).toString()))
+              .toList();
+      if (texts.equals(names)) {
+        throw new InvalidRowException(
+            "the row repeats the header row; load each file separately, or set max_filter_ratio");
+      }
+      // The later rows have that order too, so filtering this one would not help.
+      if (ImmutableMultiset.copyOf(texts).equals(ImmutableMultiset.copyOf(names))) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_DATA,
+            "Line %d: the row repeats the header row in another order; load each file separately"
+                .formatted(lines.getLineNumber()));
+      }
     }
   }
 
