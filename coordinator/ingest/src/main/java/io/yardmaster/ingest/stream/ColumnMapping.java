@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +37,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +58,18 @@ final class ColumnMapping {
   private final List<Integer> columnSlots = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
 
-  /** The fields that only the header where may read. */
-  private final BitSet placeholderSlots = new BitSet(0);
+  private final int fieldCount;
 
-  /** The fields that can mark a row as deleted without deleting it. */
+  /** The slots from which columns get their values, except the sources of the delete marker. */
+  private final BitSet dataSources = new BitSet();
+
+  /** The slots that an expression for the delete marker interprets, instead of copying them. */
+  private final BitSet interpretedMarkerSources = new BitSet(0);
+
+  /** The slot of the table's delete marker, or -1. */
+  private final int markerSlot;
+
+  /** The slots that can mark a row as deleted without deleting it. */
   private final List<Integer> ignoredMarkerSlots = new ArrayList<>();
 
   /** The index of the delete marker in a converted batch, or -1. */
@@ -82,6 +92,7 @@ final class ColumnMapping {
     this.table = table;
     this.options = options;
     this.binder = binder;
+    fieldCount = fieldNames.names().size();
     MappingOptions mapping = options.mapping();
     Set<String> assignedNames =
         mapping.columns().stream()
@@ -109,12 +120,12 @@ final class ColumnMapping {
         usedSlots.set(slot);
       }
     }
-    fields = describeFields(fieldNames);
+    markerSlot = findMarkerSlot();
     sequenceSlot =
         table.definition().hasSequenceColumnId()
             ? findSlot(table.definition().getSequenceColumnId())
             : -1;
-    addSequenceSource(sequenceSlot);
+    addSources(sequenceSlot, sequenceSources);
     convertedMarkerIndex =
         Iterables.indexOf(
             RowConverter.getWrittenColumns(table.definition(), columns, mapping.partial()),
@@ -124,6 +135,7 @@ final class ColumnMapping {
                         == table.definition().getDeleteMarkerColumnId());
     findIgnoredMarkers();
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
+    fields = describeFields(fieldNames);
     checkUnusedFields();
     checkOmittedColumns();
   }
@@ -173,7 +185,7 @@ final class ColumnMapping {
 
   /** A placeholder may discard a marker only if the marked row would overwrite no stored one. */
   void declareDeleteMarker(int fieldIndex) {
-    if (placeholderSlots.get(fieldIndex) && table.definition().hasDeleteMarkerColumnId()) {
+    if (!dataSources.get(fieldIndex) && table.definition().hasDeleteMarkerColumnId()) {
       ignoredMarkerSlots.add(fieldIndex);
     }
   }
@@ -233,7 +245,11 @@ final class ColumnMapping {
     unreadMarkersByRow.forEach(requireDeletion);
     for (int slot : ignoredMarkerSlots) {
       for (int row = 0; row < fieldRows.getRowCount(); row++) {
-        if (InputFields.marksDeletion(Objects.toString(values[slot].getText(row), ""))) {
+        // Without strict_mode, an expression that cannot convert the marker returns NULL.
+        boolean isInterpreted =
+            interpretedMarkerSources.get(slot) && !values[markerSlot].isNull(row);
+        if (!isInterpreted
+            && InputFields.marksDeletion(Objects.toString(values[slot].getText(row), ""))) {
           requireDeletion.accept(row, slots.get(slot).name());
         }
       }
@@ -256,26 +272,68 @@ final class ColumnMapping {
   }
 
   private InputFields describeFields(FieldNames fieldNames) {
+    // A field has one spelling, so it gets that of the columns that copy it only if all readers
+    // agree.
+    Map<Integer, Target> targetsBySlot = new HashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      targetsBySlot.merge(
+          findCopiedSlot(columnSlots.get(index)),
+          getTarget(columns.get(index)),
+          (first, second) -> first == second ? first : Target.OTHER);
+    }
+    Stream.concat(
+            derivedFields.stream().filter(field -> !field.isCopy()),
+            Stream.ofNullable(whereCondition))
+        .flatMapToInt(HeaderExpression::getInputSlots)
+        .forEach(slot -> targetsBySlot.put(findCopiedSlot(slot), Target.OTHER));
     List<Target> targets = new ArrayList<>();
-    for (Field field : slots.subList(0, fieldNames.names().size())) {
-      // By name, because a field that is assigned again has no column type.
-      if (Objects.equals(Types.STRING, findColumnType(field.name()))) {
-        boolean holdsJson = ColumnValues.holdsJson(table.findColumn(field.name()).orElseThrow());
-        targets.add(holdsJson ? Target.JSON_COLUMN : Target.TEXT_COLUMN);
-      } else {
-        targets.add(Target.OTHER);
-      }
+    for (int slot = 0; slot < fieldCount; slot++) {
+      targets.add(
+          table
+              .findColumn(slots.get(slot).name())
+              .map(ColumnMapping::getTarget)
+              .orElse(targetsBySlot.getOrDefault(slot, Target.OTHER)));
     }
     return new InputFields(fieldNames.names(), fieldNames.explicit(), targets);
   }
 
+  private static Target getTarget(ColumnDefinition column) {
+    if (!column.getColumn().getType().equals(Types.STRING)) {
+      return Target.OTHER;
+    }
+    return ColumnValues.holdsJson(column) ? Target.JSON_COLUMN : Target.TEXT_COLUMN;
+  }
+
+  /** Returns the first slot that has the value of {@code slot}. */
+  private int findCopiedSlot(int slot) {
+    return findExpression(slot)
+        .filter(HeaderExpression::isCopy)
+        .map(copy -> findCopiedSlot(copy.getInputSlots().findFirst().orElseThrow()))
+        .orElse(slot);
+  }
+
+  private Optional<HeaderExpression> findExpression(int slot) {
+    return slot >= fieldCount && slot < fieldCount + derivedFields.size()
+        ? Optional.of(derivedFields.get(slot - fieldCount))
+        : Optional.empty();
+  }
+
   /** Runs before the header where is bound, because a filter on a marker deletes no row. */
   private void findIgnoredMarkers() {
-    for (int slot = 0; slot < fields.names().size(); slot++) {
-      placeholderSlots.set(slot, !usedSlots.get(slot));
+    columnSlots.stream()
+        .filter(slot -> slot != markerSlot)
+        .forEach(slot -> addSources(slot, dataSources));
+    findExpression(findCopiedSlot(markerSlot)).stream()
+        .flatMapToInt(HeaderExpression::getInputSlots)
+        .forEach(slot -> addSources(slot, interpretedMarkerSources));
+    BitSet markerSources = new BitSet();
+    addSources(markerSlot, markerSources);
+    dataSources.andNot(markerSources);
+    for (int slot = 0; slot < slots.size(); slot++) {
       // Without strict_mode, a marker that is no BOOLEAN becomes NULL.
-      if (InputFields.isDeleteMarker(fields.names().get(slot))
-          && (!usedSlots.get(slot) || (slot == findMarkerSlot() && !options.strict()))) {
+      if (InputFields.isDeleteMarker(slots.get(slot).name())
+          && !dataSources.get(slot)
+          && (slot != markerSlot || !options.strict())) {
         ignoredMarkerSlots.add(slot);
       }
     }
@@ -287,13 +345,12 @@ final class ColumnMapping {
         : -1;
   }
 
-  private void addSequenceSource(int slot) {
-    if (slot >= 0 && !sequenceSources.get(slot)) {
-      sequenceSources.set(slot);
-      int derivedIndex = slot - fields.names().size();
-      if (derivedIndex >= 0) {
-        derivedFields.get(derivedIndex).getInputSlots().forEach(this::addSequenceSource);
-      }
+  /** Adds {@code slot}, unless it is -1, and the slots that it is derived from. */
+  private void addSources(int slot, BitSet sources) {
+    if (slot >= 0 && !sources.get(slot)) {
+      sources.set(slot);
+      findExpression(slot)
+          .ifPresent(field -> field.getInputSlots().forEach(input -> addSources(input, sources)));
     }
   }
 
@@ -356,7 +413,6 @@ final class ColumnMapping {
     if (columns.isEmpty()) {
       throw createError("The header columns names no column of table '%s'".formatted(table.name()));
     }
-    int fieldCount = fields.names().size();
     slotsByName.forEach(
         (name, slot) -> {
           if (slot >= fieldCount

@@ -21,18 +21,25 @@ final class HeaderExpression {
   private final String description;
   private final DataType type;
   private final Evaluator evaluator;
+  private final boolean isCopy;
   private final BitSet inputSlots = new BitSet();
 
   HeaderExpression(String description, Expr expression, Evaluator evaluator) {
     this.description = description;
     type = expression.type();
     this.evaluator = evaluator;
+    isCopy = expression instanceof Expr.ColumnReference;
     expression.forEachNode(
         node -> {
           if (node instanceof Expr.ColumnReference reference) {
             inputSlots.set(reference.index());
           }
         });
+  }
+
+  /** Returns whether the result is the only input slot, unchanged. */
+  boolean isCopy() {
+    return isCopy;
   }
 
   IntStream getInputSlots() {
