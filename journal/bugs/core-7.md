@@ -11,5 +11,6 @@
 - **Remains.** The later size of a new partition is unknown, so loads can still take a small disk above the watermark. It is then
   relieved.
 
-**Remains.** The tester's script passed once on 50edf47d, and failed on 957b7a1d and d9ba5001, all on a busy machine: the small disk reached 95.6%, and once replicas
-still moved after 42 s. Whether a later change caused that is not known.
+**Later failures of the tester's script.** The small disk reached 95.6%, and replicas kept moving. That repeats if the other nodes' file system
+reports 93%, and not at 70%. Once all disks were above 85%, balance filled a node up to the very limit above which it is relieved. It now stops
+halfway between the emptiest disk and that limit (`NearlyFullDisksTest.balanceLeavesMarginBelowWatermarkIfAllDisksAreNearIt`).

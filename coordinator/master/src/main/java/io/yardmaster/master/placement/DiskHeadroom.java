@@ -36,7 +36,7 @@ final class DiskHeadroom {
   }
 
   /** Returns whether the disk stays within {@code percent} with {@code sizeBytes} more. */
-  boolean hasRoom(long nodeId, long sizeBytes, int percent) {
+  boolean hasRoom(long nodeId, long sizeBytes, double percent) {
     NodeStatus status = nodes.getStatus(nodeId);
     long usedBytes = status.getDiskTotalBytes() - status.getDiskAvailableBytes();
     return (usedBytes + reservedBytesByNodeId.get(nodeId) + sizeBytes) * 100

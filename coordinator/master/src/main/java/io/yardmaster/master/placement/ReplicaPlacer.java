@@ -30,7 +30,6 @@ import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +46,9 @@ public final class ReplicaPlacer {
 
   /** Rebalancing stops this far below the watermark, so that the next loads undo no move. */
   private static final int FILL_MARGIN_PERCENT = 5;
+
+  /** The watermark, and limits above it, each of which halves the free space of the previous. */
+  private static final int USAGE_LIMIT_COUNT = 4;
 
   /** Repair may exceed {@code max_replicas_per_node} by this factor. Too many stop a node (T1). */
   private static final long REPAIR_LIMIT_FACTOR = 2;
@@ -98,7 +100,7 @@ public final class ReplicaPlacer {
    */
   public List<Placement> placePartitions(Table table, int[] bucketCounts) {
     int replicationFactor = table.definition().getReplicationFactor();
-    int fillPercent = getFillPercent();
+    double fillPercent = getFillPercent();
     List<StorageNode> candidates =
         listCandidates(false).stream()
             .filter(node -> hasRoomForMove(node.getId(), fillPercent))
@@ -208,14 +210,13 @@ public final class ReplicaPlacer {
     if (candidates.isEmpty() && !freeNodes.isEmpty()) {
       raiseReplicaLimitAlert(maxReplicaCount);
     }
+    double limitPercent = getUsageLimitPercent(candidates);
     List<StorageNode> withRoom =
         candidates.stream()
-            .filter(node -> headroom.hasRoom(node.getId(), sizeBytes, highWatermarkPercent))
+            .filter(node -> headroom.hasRoom(node.getId(), sizeBytes, limitPercent))
             .toList();
-    List<StorageNode> belowWatermark =
-        candidates.stream().filter(node -> !isAboveWatermark(node.getId())).toList();
     return new NodeRanking(
-            Stream.of(withRoom, belowWatermark)
+            Stream.of(withRoom, filterByUsageLimit(candidates))
                 .filter(list -> !list.isEmpty())
                 .findFirst()
                 .orElse(candidates),
@@ -240,10 +241,8 @@ public final class ReplicaPlacer {
 
   /** Returns whether rebalancing may move a replica, and remembers a refusal for lack of space. */
   public boolean admitMove(long sourceNodeId, long destinationNodeId, long sizeBytes) {
-    int percent =
-        isAboveWatermark(sourceNodeId)
-            ? Math.max(getFillPercent(), highWatermarkPercent)
-            : getFillPercent();
+    double limitPercent = getUsageLimitPercent(listCandidates(true));
+    double percent = getUsagePercent(sourceNodeId) > limitPercent ? limitPercent : getFillPercent();
     if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)) {
       headroom.recordRefusal(destinationNodeId, sizeBytes);
       return false;
@@ -253,14 +252,14 @@ public final class ReplicaPlacer {
 
   /** Returns the nodes that may get a replica from rebalancing only to relieve a full disk. */
   public LongSet listSaturatedNodeIds() {
-    int percent = getFillPercent();
+    double percent = getFillPercent();
     return new LongOpenHashSet(
         term.getImage().nodes().keySet().stream()
             .filter(nodeId -> hasMaxReplicaCount(nodeId) || !hasRoomForMove(nodeId, percent))
             .toList());
   }
 
-  private boolean hasRoomForMove(long nodeId, int percent) {
+  private boolean hasRoomForMove(long nodeId, double percent) {
     return headroom.hasRoom(nodeId, headroom.getRefusedBytes(nodeId), percent);
   }
 
@@ -268,18 +267,37 @@ public final class ReplicaPlacer {
     return getReplicaCount(nodeId) >= term.getSetting(MasterSettings.MAX_REPLICAS_PER_NODE);
   }
 
-  /** Returns the disk usage up to which rebalancing fills a node. It rises once all exceed it. */
-  private int getFillPercent() {
+  /**
+   * Returns the disk usage up to which a node is filled for balance. It stays below the usage
+   * limit, above which the node would give the replicas away again.
+   */
+  private double getFillPercent() {
     List<StorageNode> candidates = listCandidates(true);
-    return IntStream.of(highWatermarkPercent - FILL_MARGIN_PERCENT, highWatermarkPercent)
-        .filter(
-            percent -> candidates.stream().anyMatch(node -> !isFullerThan(node.getId(), percent)))
-        .findFirst()
-        .orElse(getMaxFillPercent());
+    double minPercent = getMinUsagePercent(candidates);
+    return minPercent <= highWatermarkPercent - FILL_MARGIN_PERCENT
+        ? highWatermarkPercent - FILL_MARGIN_PERCENT
+        : (minPercent + getUsageLimitPercent(candidates)) / 2;
   }
 
-  private int getMaxFillPercent() {
-    return (highWatermarkPercent + 100) / 2;
+  /** Returns the lowest usage limit that one of {@code candidates} meets, or else the highest. */
+  private double getUsageLimitPercent(List<StorageNode> candidates) {
+    double minPercent = getMinUsagePercent(candidates);
+    double limitPercent = highWatermarkPercent;
+    for (int count = 1; count < USAGE_LIMIT_COUNT && minPercent > limitPercent; count++) {
+      limitPercent = (limitPercent + 100) / 2;
+    }
+    return limitPercent;
+  }
+
+  private List<StorageNode> filterByUsageLimit(List<StorageNode> candidates) {
+    double limitPercent = getUsageLimitPercent(candidates);
+    return candidates.stream()
+        .filter(node -> getUsagePercent(node.getId()) <= limitPercent)
+        .toList();
+  }
+
+  private double getMinUsagePercent(List<StorageNode> candidates) {
+    return candidates.stream().mapToDouble(node -> getUsagePercent(node.getId())).min().orElse(0);
   }
 
   public int getReplicaCount(long nodeId) {
@@ -304,26 +322,23 @@ public final class ReplicaPlacer {
   }
 
   /**
-   * Lists the nodes that rebalancing may fill. If all are above the watermark, those in the lower
-   * half of the remaining range qualify, so that writes are still balanced.
+   * Lists the nodes that rebalancing may fill. If all are above the watermark, the emptier ones
+   * qualify, so that full disks are still relieved and writes balanced.
    */
   public List<StorageNode> listMoveDestinations() {
-    List<StorageNode> belowWatermark = listCandidates(false);
-    return belowWatermark.isEmpty()
-        ? listCandidates(true).stream()
-            .filter(node -> !isFullerThan(node.getId(), getMaxFillPercent()))
-            .toList()
-        : belowWatermark;
+    return filterByUsageLimit(listCandidates(true));
   }
 
   public boolean isAboveWatermark(long nodeId) {
-    return isFullerThan(nodeId, highWatermarkPercent);
+    return getUsagePercent(nodeId) > highWatermarkPercent;
   }
 
-  private boolean isFullerThan(long nodeId, int percent) {
+  /** Returns 0 before the node's first heartbeat. */
+  private double getUsagePercent(long nodeId) {
     NodeStatus status = nodes.getStatus(nodeId);
-    return (status.getDiskTotalBytes() - status.getDiskAvailableBytes()) * 100
-        > status.getDiskTotalBytes() * percent;
+    return (status.getDiskTotalBytes() - status.getDiskAvailableBytes())
+        * 100.0
+        / Math.max(1, status.getDiskTotalBytes());
   }
 
   /** Lists the nodes that may get replicas. */
