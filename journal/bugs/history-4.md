@@ -11,3 +11,5 @@
 - **Test.** `PersistentFaultTest.loadsBesideCoordinatorWithoutRouteToNodes`,
   `RepairProgressTest.loadsBesideFollowerWithoutRouteToNodes`.
 - **Remains.** The alert needs feature level 2.
+
+See [follower-minority-links](follower-minority-links.md) for a coordinator that misses fewer than half of the nodes.

@@ -27,7 +27,10 @@ public interface ClusterHealth {
     return List.of();
   }
 
-  /** Returns whether {@link #getUnreachableNodes} has most of the live nodes. */
+  /**
+   * Returns whether {@link #getUnreachableNodes} has most of the live nodes, or leaves a tablet
+   * without a majority while another coordinator reaches all nodes.
+   */
   default boolean isIsolatedFromNodes() {
     return false;
   }

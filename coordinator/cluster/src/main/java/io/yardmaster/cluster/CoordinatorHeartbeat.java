@@ -13,7 +13,6 @@ import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.FeatureLevel;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.Status;
-import io.yardmaster.rpc.StorageClient;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -56,7 +55,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
       Settings settings,
       MasterChannel channel,
       LocalMetadataView metadata,
-      StorageClient storageClient,
+      StallDetectingStorageClient storageClient,
       MetadataDigester digester,
       BooleanSupplier isServing) {
     this.isServing = isServing;

@@ -5,20 +5,28 @@ import io.yardmaster.cluster.proto.ClusterStatus;
 import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.EventLoop;
 import io.yardmaster.metadata.MetadataImage;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.protocol.GetReplicasRequest;
+import io.yardmaster.protocol.Plan;
+import io.yardmaster.protocol.PlanNode;
 import io.yardmaster.protocol.Reply;
-import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.protocol.Request;
+import io.yardmaster.protocol.ScanReplicas;
 import io.yardmaster.rpc.TrafficClass;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Finds the nodes that answer the master but not this coordinator, whose loads and scans on them
@@ -37,13 +45,19 @@ final class NodeReachability {
           .addAllTabletIds(Collections.nCopies(230, Long.MAX_VALUE))
           .build();
 
+  /** The node refuses it on admission, and names each of the missing replicas in 2 KB (Q2). */
+  private static final Plan LARGE_REPLY_PLAN = createScanOfMissingReplicas(100);
+
   private final MetadataView metadata;
-  private final StorageClient storageClient;
+  private final StallDetectingStorageClient storageClient;
   private final Supplier<ClusterStatus> statusSupplier;
   private final EventLoop loop;
 
   /** By node id: the time of the master's last heartbeat when the first probe had failed. */
   private final Map<Long, Long> heartbeatMillisAtFailure = new HashMap<>();
+
+  /** The nodes whose probes request a large reply, from a stalled call until a probe succeeds. */
+  private final Set<Long> stalledNodeIds = new HashSet<>();
 
   private volatile List<String> unreachableAddresses = List.of();
   private volatile boolean isolated;
@@ -51,7 +65,7 @@ final class NodeReachability {
 
   NodeReachability(
       MetadataView metadata,
-      StorageClient storageClient,
+      StallDetectingStorageClient storageClient,
       Supplier<ClusterStatus> statusSupplier,
       EventLoop loop) {
     this.metadata = metadata;
@@ -68,17 +82,43 @@ final class NodeReachability {
     return unreachableAddresses;
   }
 
-  /** Returns whether most of the live nodes are unreachable. */
+  /** See {@link ClusterHealth#isIsolatedFromNodes}. */
   boolean isIsolated() {
     return isolated;
   }
 
   CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
+    return sendProbe(image, nodeId, image.newRequest(nodeId).setGetReplicas(PROBE));
+  }
+
+  private CompletableFuture<Reply> sendProbe(
+      MetadataImage image, long nodeId, Request.Builder request) {
     return storageClient.call(
-        image.getNode(nodeId).getAddress(),
-        TrafficClass.PROBE,
-        image.newRequest(nodeId).setGetReplicas(PROBE).build(),
-        TIMEOUT);
+        image.getNode(nodeId).getAddress(), TrafficClass.PROBE, request.build(), TIMEOUT);
+  }
+
+  private CompletableFuture<Reply> sendLargeReplyProbe(MetadataImage image, long nodeId) {
+    Request.Builder request = image.newRequest(nodeId);
+    request
+        .getExecuteFragmentBuilder()
+        .setQueryId(loop.nanoTime())
+        // No query has this many fragments.
+        .setFragmentId(Integer.MAX_VALUE)
+        .setPlan(LARGE_REPLY_PLAN)
+        .setTimeoutMillis(TIMEOUT.toMillis());
+    return sendProbe(image, nodeId, request);
+  }
+
+  private static Plan createScanOfMissingReplicas(int replicaCount) {
+    ScanReplicas.Builder replicas = ScanReplicas.newBuilder();
+    for (int index = 0; index < replicaCount; index++) {
+      replicas.addTabletIds(Long.MAX_VALUE - index).addReplicaIds(Long.MAX_VALUE).addVersions(1);
+    }
+    return Plan.newBuilder()
+        .addNodes(
+            PlanNode.newBuilder().setScan(PlanNode.Scan.newBuilder().setIncludeTabletId(true)))
+        .addScanReplicas(replicas)
+        .build();
   }
 
   private void probeNodes() {
@@ -89,14 +129,25 @@ final class NodeReachability {
             .map(NodeStatus::getNodeId)
             .toList();
     heartbeatMillisAtFailure.keySet().retainAll(Set.copyOf(liveNodeIds));
+    Set<String> stalledAddresses = storageClient.pollStalledAddresses();
+    stalledNodeIds.retainAll(Set.copyOf(liveNodeIds));
+    liveNodeIds.stream()
+        .filter(nodeId -> stalledAddresses.contains(image.getNode(nodeId).getAddress()))
+        .forEach(stalledNodeIds::add);
     Set<Long> nodeIds = new TreeSet<>(heartbeatMillisAtFailure.keySet());
+    nodeIds.addAll(stalledNodeIds);
     for (int count = 0; count < Math.min(NODES_PER_ROUND, liveNodeIds.size()); count++) {
       nextNodeIndex = (nextNodeIndex + 1) % liveNodeIds.size();
       nodeIds.add(liveNodeIds.get(nextNodeIndex));
     }
     Map<Long, CompletableFuture<Boolean>> results =
         Maps.toMap(
-            nodeIds, nodeId -> sendProbe(image, nodeId).handle((_, failure) -> failure == null));
+            nodeIds,
+            nodeId ->
+                (stalledNodeIds.contains(nodeId)
+                        ? sendLargeReplyProbe(image, nodeId)
+                        : sendProbe(image, nodeId))
+                    .handle((_, failure) -> failure == null));
     var _ =
         CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
             .thenRunAsync(() -> finishRound(image, results, liveNodeIds.size()), loop);
@@ -105,7 +156,7 @@ final class NodeReachability {
   private void finishRound(
       MetadataImage image, Map<Long, CompletableFuture<Boolean>> results, int liveNodeCount) {
     loop.schedule(INTERVAL, this::probeNodes);
-    List<String> addresses = new ArrayList<>();
+    LongSet nodeIds = new LongLinkedOpenHashSet();
     for (NodeStatus node : statusSupplier.get().getNodesList()) {
       CompletableFuture<Boolean> result = results.get(node.getNodeId());
       if (result == null) {
@@ -113,6 +164,7 @@ final class NodeReachability {
       }
       if (result.join()) {
         heartbeatMillisAtFailure.remove(node.getNodeId());
+        stalledNodeIds.remove(node.getNodeId());
         continue;
       }
       // A node that is down fails the master's heartbeats too, before the master calls it dead.
@@ -122,10 +174,34 @@ final class NodeReachability {
           && node.getAlive()
           && node.getLastHeartbeatMillis() != earlierMillis
           && node.getLastHeartbeatMillis() != 0) {
-        addresses.add(image.getNode(node.getNodeId()).getAddress());
+        nodeIds.add(node.getNodeId());
       }
     }
-    unreachableAddresses = List.copyOf(addresses);
-    isolated = addresses.size() * 2 > liveNodeCount;
+    // After one more round, the status shows whether this coordinator is the only one affected.
+    boolean isLasting = !nodeIds.isEmpty() && !unreachableAddresses.isEmpty();
+    unreachableAddresses =
+        nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList();
+    isolated =
+        nodeIds.size() * 2 > liveNodeCount
+            || (isLasting
+                && hasFullyConnectedPeer()
+                && image.partitions().values().stream()
+                    .anyMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
+  }
+
+  /** Without such a peer, a fault of the nodes would make every coordinator unready. */
+  private boolean hasFullyConnectedPeer() {
+    return statusSupplier.get().getCoordinatorsList().stream()
+        .anyMatch(peer -> peer.getAlive() && peer.getServing() && !peer.getMissesLiveNodes());
+  }
+
+  private static boolean lacksMajority(TabletLayout layout, LongSet unreachableNodeIds) {
+    IntPredicate isReachable = slot -> !unreachableNodeIds.contains(layout.getNodeId(slot));
+    return unreachableNodeIds.longStream().anyMatch(layout::hasReplicaOn)
+        && IntStream.range(0, layout.getBucketCount())
+            .anyMatch(
+                bucket ->
+                    !layout.hasMajority(bucket, isReachable)
+                        && layout.hasMajority(bucket, _ -> true));
   }
 }

@@ -14,6 +14,7 @@ import io.yardmaster.cluster.MasterMethods;
 import io.yardmaster.cluster.MetadataDigester;
 import io.yardmaster.cluster.PeerHealth;
 import io.yardmaster.cluster.RemoteMasterClient;
+import io.yardmaster.cluster.StallDetectingStorageClient;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.EventLoop;
@@ -94,9 +95,10 @@ public final class Master implements LeadershipListener {
         .register(environment.peerServer());
     MetadataDigester digester =
         new MetadataDigester(environment.stateMachine(), environment.backgroundExecutor());
+    StallDetectingStorageClient storageClient =
+        new StallDetectingStorageClient(environment.storageClient(), loop);
     CoordinatorHeartbeat heartbeat =
-        new CoordinatorHeartbeat(
-            settings, channel, metadata, environment.storageClient(), digester, isServing);
+        new CoordinatorHeartbeat(settings, channel, metadata, storageClient, digester, isServing);
     heartbeat.start();
     RemoteMasterClient client =
         new RemoteMasterClient(
@@ -110,7 +112,7 @@ public final class Master implements LeadershipListener {
         new ClusterContext(
             settings,
             environment.meterRegistry(),
-            environment.storageClient(),
+            storageClient,
             environment.peerClient(),
             environment.peerServer(),
             metadata,

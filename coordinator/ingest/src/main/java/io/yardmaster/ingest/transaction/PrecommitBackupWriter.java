@@ -9,11 +9,11 @@ import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PrecommitBackupFormat;
 import io.yardmaster.metadata.PrecommitBackupFormat.Segment;
 import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.ColumnBatch;
 import io.yardmaster.protocol.WriteItem;
 import io.yardmaster.protocol.WriteRowsRequest;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,10 +52,10 @@ final class PrecommitBackupWriter {
   }
 
   /** Queues an item of the load. The first one starts the creation of the backup. */
-  void addItem(long partitionId, int bucketCount, WriteItem item) {
+  void addItem(long partitionId, TabletLayout layout, WriteItem item) {
     messages.add(new QueuedMessage(item.getTabletId(), item));
     if (target == null) {
-      target = createTarget(partitionId, bucketCount);
+      target = createTarget(partitionId, layout);
     }
   }
 
@@ -79,9 +79,10 @@ final class PrecommitBackupWriter {
     }
   }
 
-  /** Spreads backups over the partition's tablets, each of which the load needs to be available. */
-  private CompletableFuture<Target> createTarget(long partitionId, int bucketCount) {
-    int bucket = Math.floorMod(HashCommon.murmurHash3(txnId), bucketCount);
+  private CompletableFuture<Target> createTarget(long partitionId, TabletLayout layout) {
+    int bucket =
+        PrecommitBackupPlacement.chooseBucket(
+            layout, txnId, context.cluster().health().getStatus().getNodesList());
     Command.Builder command = Command.newBuilder();
     command
         .getCreatePrecommitBackupBuilder()

@@ -262,7 +262,7 @@ final class ReplicaWriter {
         continue;
       }
       if (backup != null) {
-        backup.addItem(tablet.getPartitionId(), tablet.getBucketCount(), item.build());
+        backup.addItem(tablet.getPartitionId(), tablet.getLayout(), item.build());
       }
       for (ReplicaWrite replica : tablet.getReplicas()) {
         if (replica.failure == null) {

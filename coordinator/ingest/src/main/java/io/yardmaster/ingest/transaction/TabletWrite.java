@@ -93,8 +93,8 @@ final class TabletWrite {
     return partitionId;
   }
 
-  int getBucketCount() {
-    return layout.getBucketCount();
+  TabletLayout getLayout() {
+    return layout;
   }
 
   List<ReplicaWrite> getReplicas() {

@@ -7,10 +7,14 @@ import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.PrecommitBackups;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.protocol.Reply;
+import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.node.NodeHost;
 import io.yardmaster.simulator.node.ReplicaModel;
@@ -25,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads and repair make progress while a fault lasts, with one to five replicas. */
 class PersistentFaultTest extends ScriptedFixture {
@@ -76,16 +79,69 @@ class PersistentFaultTest extends ScriptedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CORE-18: the reply to a probe is small, so lost large replies go unnoticed",
-      withExceptions = AssertionError.class)
   void reportsCoordinatorThatLosesLargeReplies() {
-    createLoadedTable(3);
-    voters.forEach(node -> limitMessageSize(node, cluster.getCoordinators().getLast()));
+    createTable(3, /* bucketCount= */ 128);
+    CoordinatorHost affected = cluster.getCoordinators().getLast();
+    voters.forEach(node -> limitMessageSize(node, affected));
+    Replica replica = getTablet().getVoters().getFirst();
 
+    CompletableFuture<Reply> read =
+        affected
+            .getServices()
+            .context()
+            .storageClient()
+            .call(
+                getHost(replica).getAddress(),
+                TrafficClass.QUERY,
+                cluster
+                    .getCommittedImage()
+                    .newRequest(replica.nodeId())
+                    .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
+                    .build(),
+                Duration.ofSeconds(15));
     scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(getRepairStatus().getAlertsList()).isNotEmpty();
+    assertThat(read).isCompletedExceptionally();
+    assertThat(getRepairStatus().getAlertsList())
+        .singleElement()
+        .asString()
+        .contains(affected.getAddress(), getHost(replica).getAddress());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followerIsNotReadyWithoutRouteToMajorityOfTablet(int blockedCount) {
+    createLoadedTable(3);
+    addNode();
+    addNode();
+    CoordinatorHost follower =
+        cluster.getCoordinators().stream()
+            .filter(coordinator -> !coordinator.equals(cluster.getMaster()))
+            .findFirst()
+            .orElseThrow();
+
+    Runnable restoreLinks = blockLinks(follower, voters.subList(0, blockedCount));
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(isIsolated(follower)).isEqualTo(blockedCount == 2);
+
+    restoreLinks.run();
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(isIsolated(follower)).isFalse();
+  }
+
+  @Test
+  void coordinatorsStayReadyIfAllMissMinorityOfNodes() {
+    createLoadedTable(3);
+    addNode();
+    addNode();
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      voters.subList(0, 2).forEach(node -> limitMessageSize(coordinator, node));
+    }
+
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(getRepairStatus().getAlertsList()).hasSameSizeAs(cluster.getCoordinators());
+    assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
   }
 
   @Test
@@ -257,6 +313,22 @@ class PersistentFaultTest extends ScriptedFixture {
     createTableOnExistingNodes(3, /* bucketCount= */ 1);
 
     assertThat(listVoterHosts()).contains(nodes.get(2), nodes.getLast());
+  }
+
+  @Test
+  void placesNoBackupOnNearlyFullDisk() {
+    List<NodeHost> nodes = Stream.generate(this::addNode).limit(9).toList();
+    createTableOnExistingNodes(3, /* bucketCount= */ 36);
+    nodes.getFirst().getModel().setDiskUsagePercent(99);
+    scheduler.runFor(SETTLE_TIME);
+
+    for (int index = 0; index < 30; index++) {
+      var _ = loadRow(/* twoPhase= */ true);
+    }
+
+    assertThat(cluster.getCommittedImage().cluster().getPrecommitBackupsCount()).isEqualTo(30);
+    assertThat(nodes.getFirst().getModel().getReplicas())
+        .noneMatch(replica -> replica.getDefinition().getTableId() == PrecommitBackups.TABLE_ID);
   }
 
   @Test
@@ -474,6 +546,10 @@ class PersistentFaultTest extends ScriptedFixture {
     getResult(getServices().context().master().commitPrecommitted(txnId, STEP));
     assertThat(getPartition().committedVersion()).isGreaterThan(getPartition().visibleVersion());
     return txnId;
+  }
+
+  private static boolean isIsolated(CoordinatorHost coordinator) {
+    return coordinator.getServices().context().health().isIsolatedFromNodes();
   }
 
   private void limitMessageSize(Host source, Host destination) {
