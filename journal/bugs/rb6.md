@@ -8,5 +8,14 @@
   raises an alert for any other difference.
 - **Cost.** Larger replies to repair, and possibly one needless clone after a discard.
 - **Test.** `PrecommitDurabilityTest.discardedRowsDoNotReturnWithDiskThatHadPublishedThem`.
-- **Remains.** Such a replica can be read until the background check reaches it, if its node compacts the rowset before repair
-  sees it, or if it returns as a current voter. The same holds for a diverged replica that a failover forgets at feature level 1.
+
+That left a replica readable if its node compacted the rowset before repair saw it, or if it returned as a current voter.
+
+- **Cause.** An emptied node's replica keeps its id, so the old disk's replica looked like the current one.
+- **Fix.** Before repair stages the empty rowset, it marks the tablet's replicas as outdated, and then replaces them one at a time
+  (`OutdatedReplicaTracker`). No scan or clone names the old disk's replica after that, and it is dropped.
+- **Cost.** One more clone for each replica of such a tablet. Without a spare node, the tablet has one copy fewer meanwhile, but at least two.
+  Level 3 has a new kind of `ReplicaChange`, and `ClusterState.outdated_replicas`.
+- **Test.** `PrecommitDurabilityTest.discardRetiresEveryReplicaThatLostDiskMayHold` and `returnedDiskNeverServesDiscardedRows`.
+- **Remains.** Only the first fix covers a disk that returns before its replica is replaced. With fewer than three replicas, that waits for a
+  spare node. A failover forgets this mark below level 3, and that of a diverged replica at level 1: those levels have no record for them.

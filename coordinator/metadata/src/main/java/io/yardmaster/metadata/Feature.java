@@ -112,6 +112,9 @@ public enum Feature {
   /** The history has the replicas that are quarantined only because they were corrupt. */
   QUARANTINE_CAUSES(3),
 
+  /** The image has the replicas that are older than a discard of their tablet's rows. */
+  OUTDATED_REPLICAS(3),
+
   /** A pre-commit stores the names under which its load resolved the table. */
   PRECOMMIT_TABLE_NAMES(3),
 

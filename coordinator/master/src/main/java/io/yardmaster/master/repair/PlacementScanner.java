@@ -88,6 +88,7 @@ public final class PlacementScanner {
           placer.correctReplicaCounts(scan.replicaCounts(), startNanos);
           dropDecommissionedNodes(scan.replicaCounts());
           repairs.setUnderReplicatedCount(scan.underReplicatedCount());
+          repairs.checkOutdatedReplicas();
           repairs.checkTablets(
               scan.misplacedTablets().iterator(),
               () -> {

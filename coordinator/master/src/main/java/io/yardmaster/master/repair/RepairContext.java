@@ -15,6 +15,7 @@ record RepairContext(
     CloneTimeouts cloneTimeouts,
     DivergenceTracker divergence,
     DiscardedRowsDetector discardedRows,
+    OutdatedReplicaTracker outdatedReplicas,
     RepairFailures failures,
     ReplicaChangeGate changeGate,
     CommitPauses commitPauses,

@@ -75,6 +75,9 @@ record RepairPlanner(
     /** Returns whether the repairs of {@code replica} have failed for long enough to replace it. */
     boolean keepsFailing(Replica replica);
 
+    /** See {@link OutdatedReplicaTracker}. */
+    boolean isOutdated(Replica replica);
+
     /** Returns whether {@code replica} is known to be quarantined only because it was corrupt. */
     boolean wasQuarantinedAsCorrupt(Replica replica);
 
@@ -102,6 +105,7 @@ record RepairPlanner(
         // After the clones, because replay refuses to replace a voter while the others have gaps.
         .or(() -> findStep(this::findPromotion))
         .or(this::findMembershipChange)
+        .or(this::findOutdatedVoter)
         .or(() -> findStep(this::findFailingNode))
         .orElseGet(Finish::new);
   }
@@ -474,6 +478,25 @@ record RepairPlanner(
             .map(Remove::new);
   }
 
+  /** Without a spare node, a voter is removed before it is rebuilt, if two full copies remain. */
+  private Optional<RepairStep> findOutdatedVoter() {
+    List<Replica> voters = tablet.getVoters();
+    boolean hasSpareCopy =
+        voters.size() > 2
+            && voters.size() == partition.layout().getReplicationFactor()
+            && voters.size() == tablet.replicas().size()
+            && voters.stream().noneMatch(this::isBehind)
+            && unfinishedWrites.stream()
+                .filter(UnfinishedWrite::isPrecommitted)
+                .allMatch(this::hasLiveBackup);
+    return hasSpareCopy
+        ? voters.stream()
+            .filter(voter -> isOutdated(voter) && !nodes.isDraining(voter.nodeId()))
+            .findFirst()
+            .map(Remove::new)
+        : Optional.empty();
+  }
+
   private Optional<StorageNode> chooseNode() {
     return nodes.chooseNode(tablet, observation.getMaxSizeBytes());
   }
@@ -486,7 +509,13 @@ record RepairPlanner(
   }
 
   private boolean isLeaving(Replica voter) {
-    return nodes.isDraining(voter.nodeId()) || nodes.keepsFailing(voter);
+    return nodes.isDraining(voter.nodeId()) || nodes.keepsFailing(voter) || isOutdated(voter);
+  }
+
+  /** Returns false until the empty rowset is visible, for which all replicas may be needed. */
+  private boolean isOutdated(Replica voter) {
+    return nodes.isOutdated(voter)
+        && unfinishedWrites.stream().noneMatch(write -> write.transaction().getLostRowsDiscarded());
   }
 
   /** Returns whether the node of {@code voter} is dead, and is not expected to return. */

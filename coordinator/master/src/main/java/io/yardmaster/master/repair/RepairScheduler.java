@@ -86,6 +86,7 @@ public final class RepairScheduler {
             new CloneTimeouts(),
             new DivergenceTracker(term),
             new DiscardedRowsDetector(term),
+            new OutdatedReplicaTracker(term),
             new RepairFailures(term),
             new ReplicaChangeGate(term),
             new CommitPauses(term),
@@ -129,6 +130,10 @@ public final class RepairScheduler {
           .forEach(bucket -> tablets.add(new TabletKey(partition.id(), bucket)));
     }
     checkTablets(tablets.iterator(), () -> {});
+  }
+
+  void checkOutdatedReplicas() {
+    checkTablets(context.outdatedReplicas().listTablets().iterator(), () -> {});
   }
 
   /** Queues any number of tablets in short tasks, between which the event loop serves loads. */

@@ -217,6 +217,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
+  public boolean isOutdated(Replica replica) {
+    return context.outdatedReplicas().isOutdated(key, replica);
+  }
+
+  @Override
   public boolean wasQuarantinedAsCorrupt(Replica replica) {
     return context.divergence().wasQuarantinedAsCorrupt(replica);
   }
@@ -332,7 +337,9 @@ final class TabletRepair implements RepairPlanner.NodeView {
             reply -> continueAfterReply(replica.nodeId(), reply));
       }
       case StageEmptyRowset(Replica replica, long txnId) ->
-          stageEmptyRowset(partition, replica, txnId);
+          context
+              .outdatedReplicas()
+              .markReplicas(key, tablet, () -> stageEmptyRowset(partition, replica, txnId));
       case Restage(Replica replica, List<Long> txnIds) -> restageRowsets(tablet, replica, txnIds);
       case Publish(Replica replica, List<TransactionVersions> transactions) ->
           nodeCommands.publishVersions(

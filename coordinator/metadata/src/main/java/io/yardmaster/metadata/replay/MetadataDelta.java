@@ -14,6 +14,7 @@ import io.yardmaster.metadata.history.History;
 import io.yardmaster.metadata.proto.ClusterState;
 import io.yardmaster.metadata.proto.DivergedReplica;
 import io.yardmaster.metadata.proto.IdBlock;
+import io.yardmaster.metadata.proto.OutdatedReplicas;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.StorageNode;
 import io.yardmaster.metadata.proto.TransactionState;
@@ -118,6 +119,7 @@ final class MetadataDelta {
     TabletLayout layout = getPartition(partitionId).layout();
     partitions = partitions.minus(partitionId);
     removeDivergedReplicas(diverged -> diverged.getPartitionId() == partitionId);
+    removeOutdatedReplicas(outdated -> outdated.getPartitionId() == partitionId);
     writeHistory(
         store ->
             IntStream.range(0, layout.getSlotCount())
@@ -155,6 +157,12 @@ final class MetadataDelta {
     List<DivergedReplica> remaining =
         cluster.getDivergedReplicasList().stream().filter(isRemoved.negate()).toList();
     cluster = cluster.toBuilder().clearDivergedReplicas().addAllDivergedReplicas(remaining).build();
+  }
+
+  void removeOutdatedReplicas(Predicate<OutdatedReplicas> isRemoved) {
+    List<OutdatedReplicas> remaining =
+        cluster.getOutdatedReplicasList().stream().filter(isRemoved.negate()).toList();
+    cluster = cluster.toBuilder().clearOutdatedReplicas().addAllOutdatedReplicas(remaining).build();
   }
 
   /** Defers {@code write} until the record is accepted. */

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.StagedAcknowledgments;
 import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.DivergedReplica;
+import io.yardmaster.metadata.proto.OutdatedReplicas;
 import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.ReplicaChange;
 import io.yardmaster.metadata.proto.ReplicaState;
@@ -58,9 +59,29 @@ final class ReplicaReplay {
           case QUARANTINE_REPLICA_ID ->
               quarantineReplica(getReplica(change.getQuarantineReplicaId()));
           case REMOVE_REPLICA_ID -> removeReplica(tablet, getReplica(change.getRemoveReplicaId()));
+          case MARK_OUTDATED -> {
+            markOutdated();
+            yield tablet;
+          }
           case KIND_NOT_SET -> throw JournalReplay.createUnknownKindError(change, "journal record");
         };
     delta.putPartition(partition.withLayout(replaceTablet(changedTablet)));
+  }
+
+  private void markOutdated() {
+    delta.toImage().requireFeature(Feature.OUTDATED_REPLICAS, "Journaling outdated replicas");
+    delta.removeOutdatedReplicas(this::matchesTablet);
+    OutdatedReplicas.Builder outdated =
+        OutdatedReplicas.newBuilder()
+            .setPartitionId(partition.id())
+            .setBucket(change.getBucket())
+            .setReplicaIdLimit(delta.cluster.getNextId());
+    delta.cluster = delta.cluster.toBuilder().addOutdatedReplicas(outdated).build();
+  }
+
+  private boolean matchesTablet(OutdatedReplicas outdated) {
+    return outdated.getPartitionId() == partition.id()
+        && outdated.getBucket() == change.getBucket();
   }
 
   private Tablet addReplica(long nodeId) {
@@ -122,6 +143,11 @@ final class ReplicaReplay {
         requiredCount);
     delta.writeHistory(history -> history.putRetiredReplica(replica.id()));
     delta.removeDivergedReplicas(diverged -> diverged.getReplicaId() == replica.id());
+    delta.removeOutdatedReplicas(
+        outdated ->
+            matchesTablet(outdated)
+                && remainingTablet.replicas().stream()
+                    .allMatch(other -> other.id() >= outdated.getReplicaIdLimit()));
     return remainingTablet;
   }
 

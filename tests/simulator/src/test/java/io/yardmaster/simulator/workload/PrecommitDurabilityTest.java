@@ -8,10 +8,12 @@ import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
+import io.yardmaster.metadata.Replica;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,6 +150,48 @@ class PrecommitDurabilityTest extends ScriptedFixture {
     restoreDisk(voters.getLast());
 
     assertHealthyWithRowCount(1 + laterLoadCount);
+  }
+
+  /** No report shows discarded rows once their node has compacted them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void discardRetiresEveryReplicaThatLostDiskMayHold(int spareNodeCount) {
+    IntStream.range(0, spareNodeCount).forEach(_ -> addNode());
+    commitAndLoseLastCopy();
+    List<Long> formerReplicaIds = getTablet().replicas().stream().map(Replica::id).toList();
+
+    discardLostRows();
+
+    assertHealthyWithRowCount(1);
+    assertThat(getTablet().replicas())
+        .noneMatch(replica -> formerReplicaIds.contains(replica.id()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedDiskNeverServesDiscardedRows(boolean restartsCoordinators) {
+    commitWithOneCopy();
+    NodeHost node = voters.getLast();
+    node.backUpDisk();
+    loseLastCopy();
+    voters.forEach(voter -> voter.setCloneDelay(STEP.multipliedBy(2)));
+    discardLostRows();
+    for (int count = 0; count < 30 && getPartition().visibleVersion() < 3; count++) {
+      scheduler.runFor(STEP);
+    }
+    if (restartsCoordinators) {
+      restartCoordinators();
+    }
+    scheduler.runFor(SETTLE_TIME.multipliedBy(2));
+
+    node.restoreDisk();
+    node.startIfDead();
+
+    assertThat(node.getModel().getReplicas()).isNotEmpty();
+    assertThat(getTablet().getVoters())
+        .hasSize(3)
+        .allMatch(voter -> node.getModel().findReplica(getTablet().id(), voter.id()) == null);
+    assertHealthyWithRowCount(1);
   }
 
   @Test
