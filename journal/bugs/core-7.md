@@ -12,5 +12,6 @@
   relieved.
 
 **Later failures of the tester's script.** The small disk reached 95.6%, and replicas kept moving. That repeats if the other nodes' file system
-reports 93%, and not at 70%. Once all disks were above 85%, balance filled a node up to the very limit above which it is relieved. It now stops
+reports 93%, and not at 70%. Clones took 7% more space than their reported size, which the margin had hidden; admission now adds an eighth.
+And once all disks were above 85%, balance filled a node up to the very limit above which it is relieved. It now stops
 halfway between the emptiest disk and that limit (`NearlyFullDisksTest.balanceLeavesMarginBelowWatermarkIfAllDisksAreNearIt`).

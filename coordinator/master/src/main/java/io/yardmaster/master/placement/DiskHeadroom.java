@@ -14,6 +14,9 @@ final class DiskHeadroom {
   /** After this time, a node is offered moves again: other tablets may be smaller. */
   private static final Duration REFUSAL_RETENTION = Duration.ofMinutes(10);
 
+  /** A replica's {@code size_bytes} excludes the space that its node preallocates for a clone. */
+  private static final double CLONE_OVERHEAD_FACTOR = 1.125;
+
   private record Refusal(long sizeBytes, long timeNanos) {}
 
   private final Term term;
@@ -39,8 +42,8 @@ final class DiskHeadroom {
   boolean hasRoom(long nodeId, long sizeBytes, double percent) {
     NodeStatus status = nodes.getStatus(nodeId);
     long usedBytes = status.getDiskTotalBytes() - status.getDiskAvailableBytes();
-    return (usedBytes + reservedBytesByNodeId.get(nodeId) + sizeBytes) * 100
-        <= status.getDiskTotalBytes() * percent;
+    double addedBytes = (reservedBytesByNodeId.get(nodeId) + sizeBytes) * CLONE_OVERHEAD_FACTOR;
+    return (usedBytes + addedBytes) * 100 <= status.getDiskTotalBytes() * percent;
   }
 
   void recordRefusal(long nodeId, long sizeBytes) {
