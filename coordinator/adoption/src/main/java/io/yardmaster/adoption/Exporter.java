@@ -1,6 +1,5 @@
 package io.yardmaster.adoption;
 
-import com.google.common.collect.Iterables;
 import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.adoption.manifest.ManifestOrigin;
 import io.yardmaster.adoption.manifest.ManifestReader;
@@ -110,7 +109,13 @@ public record Exporter(Progress progress) {
     Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
     if (Files.isDirectory(directory)) {
       try (DirectoryStream<Path> backups = Files.newDirectoryStream(directory, "*.jsonl")) {
-        for (Path backup : Iterables.filter(backups, Files::isReadable)) {
+        for (Path backup : backups) {
+          if (!Files.isReadable(backup)) {
+            throw new YardmasterException(
+                ErrorCode.CONFLICT,
+                "Cannot read %s, which may be later than this coordinator's journal. Make it readable for this user, or move it away"
+                    .formatted(backup));
+          }
           checkNotLater(backup, image);
         }
       }

@@ -105,6 +105,13 @@ class LaggingSurvivorTest {
       assertThat(backupFile).content().contains("prepared");
       fixture.exportDisk(follower, file, "--allow-outdated").requireSuccess();
       fixture.exportDisk(master, file).requireSuccess();
+
+      // Unlike a file mode, a dangling link is unreadable for root too.
+      Files.delete(backupFile);
+      Files.delete(file);
+      Files.createSymbolicLink(backupFile, fixture.resolveFile("unmounted"));
+      assertRefused(fixture.exportDisk(follower, file), "Cannot read", "backup.jsonl");
+      Files.delete(backupFile);
     }
   }
 }

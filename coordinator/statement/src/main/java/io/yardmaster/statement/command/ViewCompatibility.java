@@ -70,6 +70,8 @@ final class ViewCompatibility {
       case SqlParser.SelectContext select when hasCacheModifier(select) ->
           "SQL_CACHE or SQL_NO_CACHE";
       case SqlParser.AllColumnsContext star when star.identifierList() != null -> "* EXCEPT";
+      case SqlParser.SingleColumnContext column when column.EMPTY_ALIAS() != null ->
+          "an empty alias";
       case SqlParser.LateralViewContext _ -> "LATERAL VIEW";
       case SqlParser.TableFunctionContext _ -> "a table function";
       case SqlParser.NullTreatmentContext _ -> "IGNORE NULLS or RESPECT NULLS";

@@ -16,6 +16,7 @@ class ViewCompatibilityTest {
       strings = {
         "SELECT k FROM t QUALIFY rank() OVER (ORDER BY k) = 1",
         "SELECT SQL_NO_CACHE k FROM t",
+        "SELECT k, '' AS `` FROM t",
         "SELECT * EXCEPT (k) FROM t",
         "SELECT n FROM t LATERAL VIEW explode_numbers(k) e AS n",
         "SELECT * FROM numbers('number' = '1')",
