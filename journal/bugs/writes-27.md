@@ -7,6 +7,7 @@
 - **Cost.** None.
 - **Test.** `FieldMappingTest.storesRows`.
 - **Remains.** A field has one spelling. If an expression or another kind of column reads it too, it keeps the former one, which those
-  need. Listing its path twice in `jsonpaths` gives both.
+  need. Listing its path twice in `jsonpaths` gives both. Doing that in the reader was not tried.
+  `WriteKnownIssuesTest.keepsJsonTypeOfKeyWithSeveralReaders` is expected to fail.
 - **Not changed.** With `note=trim(note)`, a missing key is NULL and not the column's default. The default is a stored value and no input:
   `ts=from_unixtime(ts)` would fail on it, and `ifnull(note, 'x')` would change its result.
