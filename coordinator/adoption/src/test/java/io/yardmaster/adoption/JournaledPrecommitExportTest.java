@@ -1,5 +1,6 @@
 package io.yardmaster.adoption;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +65,28 @@ class JournaledPrecommitExportTest {
     assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
     assertThat(fixture.queryRows("events"))
         .containsExactly(new LegacyRow(0, 1, 10), new LegacyRow(1, 2, 20));
+  }
+
+  @Test
+  @Tag("long")
+  void recoveryReportsNoAmbiguityForCommitInManifest() throws IOException {
+    long pendingId = precommitRow("pending", "0\t1\t10");
+    long stagedId = stagePrecommit();
+    Path manifestFile = fixture.resolveFile("backup.jsonl");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    assertThat(finishLoad(stagedId, "commit")).isEqualTo("VISIBLE");
+    // An export between that commit and its visibility has this line.
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    ObjectNode line = editor.getLine("transaction", 1);
+    line.remove("precommit_timeout_millis");
+    ((ObjectNode) line.get("partitions").get(0)).put("version", 2);
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + editor.writeFile(manifestFile)).requireSuccess();
+
+    fixture.runCommand("adopt run --recover --manifest " + manifestFile).requireSuccess();
+
+    assertThat(finishLoad(pendingId, "commit")).isEqualTo("VISIBLE");
+    assertThat(fixture.queryRows("events")).hasSize(20_001);
   }
 
   @Test

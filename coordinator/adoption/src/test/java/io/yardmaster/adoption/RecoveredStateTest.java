@@ -48,6 +48,7 @@ class RecoveredStateTest {
         "ALTER TABLE freight.extended MODIFY COLUMN note VARCHAR(10)",
         "ALTER TABLE freight.extended ADD COLUMN (weight BIGINT, depot VARCHAR(5))",
         "INSERT INTO freight.extended VALUES (2, 'longer', 7, 'north')",
+        "DELETE FROM freight.extended WHERE weight = 30",
         "ALTER TABLE freight.totals ADD COLUMN weight BIGINT SUM",
         "INSERT INTO freight.totals VALUES (1, 1, 1)",
         "INSERT INTO freight.unchanged VALUES ('2027-01-01 10:00:00.400', 2)");

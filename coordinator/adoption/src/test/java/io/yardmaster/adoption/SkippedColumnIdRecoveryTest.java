@@ -26,6 +26,10 @@ class SkippedColumnIdRecoveryTest {
       fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
       fixture.runCommand("adopt run --recover --manifest " + file).requireSuccess();
+      for (int index = 0; index < 5; index++) {
+        fixture.getClient().executeSql("ALTER TABLE freight.scans ADD COLUMN unused INT");
+        fixture.getClient().executeSql("ALTER TABLE freight.scans DROP COLUMN unused");
+      }
       fixture.getClient().executeSql("ALTER TABLE freight.scans ADD COLUMN weight BIGINT");
       Polling.requireWithin(
           CutOverFixture.TIMEOUT,
@@ -41,7 +45,7 @@ class SkippedColumnIdRecoveryTest {
       fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
 
       assertThat(fixture.runCommand("adopt check --recover --manifest " + file).output())
-          .containsPattern("RISK UNKNOWN_COLUMN.*column_id=\\d+0000 ");
+          .containsPattern("RISK UNKNOWN_COLUMN.*column_id=\\d+0005 ");
     }
   }
 }

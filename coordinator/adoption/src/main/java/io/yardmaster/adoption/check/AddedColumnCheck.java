@@ -34,10 +34,9 @@ record AddedColumnCheck(StorageTier tier) {
   private static final int PROBED_ID_COUNT = 32;
 
   private static final int PROBED_GENERATION_COUNT = 16;
-  private static final int PROBED_IDS_PER_GENERATION = 4;
   private static final DataType PROBE_TYPE = Types.createDecimal(17, 17);
   private static final Pattern TYPE_MISMATCH =
-      Pattern.compile("column_id=(\\d+) has type=.*, expected (.+) and (\\w+)");
+      Pattern.compile("column_id=(\\d+) has type=(.+) and aggregation=(\\w+), expected (.+) and (\\w+)");
 
   /** Scans {@code partitions}, which are those with later loads. */
   List<Finding> checkPartitions(List<ObservedPartition> partitions) {
@@ -59,7 +58,7 @@ record AddedColumnCheck(StorageTier tier) {
       addIds(
           probedIds,
           Math.toIntExact(IdRanges.COLUMN.advanceToRange(generation * Epochs.FENCE_STEP, nextId)),
-          PROBED_IDS_PER_GENERATION);
+          PROBED_ID_COUNT);
     }
     Map<Integer, Finding> findingsByColumnId = new TreeMap<>();
     while (true) {
@@ -70,6 +69,8 @@ record AddedColumnCheck(StorageTier tier) {
       }
       int columnId = Integer.parseInt(mismatch.get().group(1));
       addIds(probedIds, columnId, PROBED_ID_COUNT);
+      // If the stored column is that of a delete predicate, the node names the probe's type last.
+      int typeGroup = mismatch.get().group(2).equals(Types.format(PROBE_TYPE)) ? 4 : 2;
       findingsByColumnId.put(
           columnId,
           Kind.UNKNOWN_COLUMN.createFinding(
@@ -77,8 +78,8 @@ record AddedColumnCheck(StorageTier tier) {
               table.name(),
               table.id(),
               columnId,
-              mismatch.get().group(2),
-              mismatch.get().group(3)));
+              mismatch.get().group(typeGroup),
+              mismatch.get().group(typeGroup + 1)));
     }
   }
 

@@ -80,11 +80,7 @@ final class VersionRecovery {
 
   /** A journaled pre-commit is written under another txn_id, so any later version may hold it. */
   private void reportPossibleCommit(UnfinishedTransaction precommit) {
-    if (listed.listPartitions(precommit).stream()
-        .flatMap(observed -> observed.listCounters().stream())
-        .flatMap(ObservedCounter::streamNewRowsets)
-        .findAny()
-        .isPresent()) {
+    if (listed.listPartitions(precommit).stream().anyMatch(ObservedPartition::hasLaterVersion)) {
       findings.add(
           Kind.AMBIGUOUS_TRANSACTION.createFinding(
               "txn_id=%d with label=%s may have committed after the export. It stays pre-committed: abort it if its rows are in the table",
