@@ -6,4 +6,4 @@ Found by an independent tester (a model) of request histories. The voters reboot
 - **Fix:** If a node has an epoch of that range or a later one, the master reports a loss, unless its own process got the order. This holds whichever member passed the term on.
 - **Cost:** A second forced recovery from the same old disks needs another order if a voter without one is elected. Reads after a forced recovery wait until the nodes' epochs are read.
 - **Test:** `ForcedRecoveryIdsTest.reportsLossIfTermMayBeThatOfForgottenRecovery`.
-- **Remains:** Nodes that a later recovery into a new journal has fenced no longer have that epoch. That case also needs a member of the replaced journal that still runs. It was only read, and has no test.
+- **Remains:** The check needs a node that answers within a minute, and that no later recovery into a new journal has fenced. That was only read, and has no test.

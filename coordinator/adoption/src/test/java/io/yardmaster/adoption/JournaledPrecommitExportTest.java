@@ -1,9 +1,9 @@
 package io.yardmaster.adoption;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.yardmaster.adoption.CutOverFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.cli.cluster.Member;
 import io.yardmaster.cli.cluster.Polling;

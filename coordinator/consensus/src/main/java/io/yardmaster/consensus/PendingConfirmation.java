@@ -11,6 +11,9 @@ public interface PendingConfirmation {
   /** Returns whether this process got the order for the forced recovery that began {@code term}. */
   boolean hasRecoveryOrder(long term);
 
+  /** Returns whether a leader has reported a loss, and no forced recovery has followed. */
+  boolean hasLossReport();
+
   /** Makes this leader wait for {@code force-recovery}. {@code evidence} is for the operator. */
   void reportLoss(String evidence);
 }

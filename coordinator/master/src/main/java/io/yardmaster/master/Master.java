@@ -181,15 +181,20 @@ public final class Master implements LeadershipListener {
 
   private void confirmAndBeginEpoch(
       Term checkTerm, long raftTerm, PendingConfirmation confirmation) {
+    // The nodes that showed the loss to an earlier master may be silent now.
+    Optional<String> earlierReport =
+        Optional.of("an earlier master has reported it").filter(_ -> confirmation.hasLossReport());
     new LostEntryCheck(checkTerm)
         .findEvidence(
             evidence ->
-                evidence.ifPresentOrElse(
-                    confirmation::reportLoss,
-                    () -> {
-                      confirmation.confirmJournal();
-                      beginEpoch(replaceTerm(raftTerm), BeginEpoch.newBuilder());
-                    }));
+                evidence
+                    .or(() -> earlierReport)
+                    .ifPresentOrElse(
+                        confirmation::reportLoss,
+                        () -> {
+                          confirmation.confirmJournal();
+                          beginEpoch(replaceTerm(raftTerm), BeginEpoch.newBuilder());
+                        }));
   }
 
   private Term replaceTerm(long raftTerm) {

@@ -17,6 +17,7 @@ import io.yardmaster.metadata.proto.JournalEntry;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.ReplicaInfo;
 import io.yardmaster.protocol.Reply;
+import io.yardmaster.protocol.Status;
 import io.yardmaster.rpc.StorageClient;
 import java.time.Duration;
 import java.util.Optional;
@@ -75,15 +76,30 @@ class ForcedRecoveryIdsTest {
   @CsvSource({"false, false, false", "true, true, false", "true, false, true"})
   void reportsLossIfTermMayBeThatOfForgottenRecovery(
       boolean hasForcedNodeEpoch, boolean hasOrder, boolean expectsLossReport) {
-    StubConfirmation confirmation = new StubConfirmation(hasOrder, new CompletableFuture<>());
+    StubConfirmation confirmation =
+        new StubConfirmation(hasOrder, /* hasLossReport= */ false, new CompletableFuture<>());
 
-    History history = startMaster(3, hasForcedNodeEpoch ? FORCED_TERM : 2, confirmation);
+    History history =
+        startMaster(FORCED_TERM, 3, hasForcedNodeEpoch ? FORCED_TERM : 2, confirmation);
 
     assertThat(confirmation.lossReport().isDone()).isEqualTo(expectsLossReport);
     assertThat(history.image().epoch() == 1).isEqualTo(expectsLossReport);
   }
 
-  private record StubConfirmation(boolean hasOrder, CompletableFuture<String> lossReport)
+  @Test
+  void repeatsLossReportThatNoNodeConfirms() {
+    StubConfirmation confirmation =
+        new StubConfirmation(
+            /* hasOrder= */ false, /* hasLossReport= */ true, new CompletableFuture<>());
+
+    History history = startMaster(/* raftTerm= */ 2, 3, /* nodeEpoch= */ 1, confirmation);
+
+    assertThat(confirmation.lossReport()).isDone();
+    assertThat(history.image().epoch()).isEqualTo(1);
+  }
+
+  private record StubConfirmation(
+      boolean hasOrder, boolean hasLossReport, CompletableFuture<String> lossReport)
       implements PendingConfirmation {
     @Override
     public void confirmJournal() {}
@@ -101,9 +117,11 @@ class ForcedRecoveryIdsTest {
 
   private static History forceRecovery(int featureLevel, long nodeEpoch) {
     return startMaster(
+        FORCED_TERM,
         featureLevel,
         nodeEpoch,
-        new StubConfirmation(/* hasOrder= */ true, new CompletableFuture<>()));
+        new StubConfirmation(
+            /* hasOrder= */ true, /* hasLossReport= */ false, new CompletableFuture<>()));
   }
 
   @SuppressWarnings("unchecked") // The proxy forwards to a journal of that type.
@@ -117,9 +135,9 @@ class ForcedRecoveryIdsTest {
                 : method.invoke(journal, arguments));
   }
 
-  /** Starts a master in a forced term, on a journal with one node whose last epoch is 1. */
+  /** Starts a master on a journal with one node whose last epoch is 1. */
   private static History startMaster(
-      int featureLevel, long nodeEpoch, StubConfirmation confirmation) {
+      long raftTerm, int featureLevel, long nodeEpoch, StubConfirmation confirmation) {
     try (ThreadEventLoop loop = new ThreadEventLoop("test")) {
       MasterEnvironment stubs = StubEnvironment.create(loop);
       JournalEntry.Builder entry = JournalEntry.newBuilder().setFormatVersion(featureLevel);
@@ -132,7 +150,7 @@ class ForcedRecoveryIdsTest {
           .getAddNodesBuilder()
           .addAddresses("a:1");
       stubs.journal().append(1, entry.build().toByteArray()).join();
-      Reply.Builder reply = Reply.newBuilder();
+      Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK);
       reply.getHeartbeatBuilder().getNodeInfoBuilder().setClusterId(CLUSTER_ID).setEpoch(nodeEpoch);
       StorageClient nodes =
           Reflection.newProxy(
@@ -150,7 +168,7 @@ class ForcedRecoveryIdsTest {
                   stubs.peerClient(),
                   stubs.peerServer(),
                   stubs.meterRegistry()))
-          .onLeaderStart(FORCED_TERM);
+          .onLeaderStart(raftTerm);
 
       return stubs
           .stateMachine()

@@ -36,7 +36,8 @@ record AddedColumnCheck(StorageTier tier) {
   private static final int PROBED_GENERATION_COUNT = 16;
   private static final DataType PROBE_TYPE = Types.createDecimal(17, 17);
   private static final Pattern TYPE_MISMATCH =
-      Pattern.compile("column_id=(\\d+) has type=(.+) and aggregation=(\\w+), expected (.+) and (\\w+)");
+      Pattern.compile(
+          "column_id=(\\d+) has type=(.+) and aggregation=(\\w+), expected (.+) and (\\w+)");
 
   /** Scans {@code partitions}, which are those with later loads. */
   List<Finding> checkPartitions(List<ObservedPartition> partitions) {

@@ -9,6 +9,8 @@ import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.storage.DiskInspection;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.LogPositions;
+import io.yardmaster.consensus.storage.LossReports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +104,11 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   @Override
   public boolean hasRecoveryOrder(long term) {
     return orderedTerm != 0 && Epochs.countForcedRecoveries(orderedTerm, term) == 0;
+  }
+
+  @Override
+  public synchronized boolean hasLossReport() {
+    return LossReports.isLogOutdated(lossReportTerm, LogPositions.of(lastLedTerm, /* index= */ 0));
   }
 
   @Override

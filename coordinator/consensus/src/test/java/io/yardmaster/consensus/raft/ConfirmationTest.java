@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.common.Epochs;
 import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.PendingConfirmation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ class ConfirmationTest extends JournalFixture {
 
     assertThatThrownBy(voter.readLines()::join)
         .hasMessageContainingAll("version=7", "force-recovery");
+    assertThat(voter.getJournal().findPendingConfirmation().orElseThrow().hasLossReport()).isTrue();
     JournalAdministration.forceRecovery(voter.dataDirectory);
     waitUntil(
         "a forced term",
@@ -46,7 +48,10 @@ class ConfirmationTest extends JournalFixture {
                 .getLeader()
                 .filter(leader -> leader.term() > Epochs.FORCED_RECOVERY_STEP)
                 .isPresent());
-    voter.getJournal().findPendingConfirmation().orElseThrow().confirmJournal();
+    PendingConfirmation confirmation = voter.getJournal().findPendingConfirmation().orElseThrow();
+    waitUntil("the end of the report", () -> !confirmation.hasLossReport());
+    assertThat(confirmation.hasRecoveryOrder(voter.getJournal().getStatus().term())).isTrue();
+    confirmation.confirmJournal();
     assertNothingLost();
   }
 
