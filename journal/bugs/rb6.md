@@ -17,5 +17,7 @@ That left a replica readable if its node compacted the rowset before repair saw 
 - **Cost.** One more clone for each replica of such a tablet. Without a spare node, the tablet has one copy fewer meanwhile, but at least two.
   Level 3 has a new kind of `ReplicaChange`, and `ClusterState.outdated_replicas`.
 - **Test.** `PrecommitDurabilityTest.discardRetiresEveryReplicaThatLostDiskMayHold` and `returnedDiskNeverServesDiscardedRows`.
-- **Remains.** Only the first fix covers a disk that returns before its replica is replaced. With fewer than three replicas, that waits for a
-  spare node. A failover forgets this mark below level 3, and that of a diverged replica at level 1: those levels have no record for them.
+- **Remains.** Only the first fix covers a disk that returns before its replica is replaced
+  (`replicasAreRetiredBeforeDiscardIsVisible` is expected to fail). Retiring the ids first is impossible: replay removes no replica
+  before a voter has the discarded version. With fewer than three replicas, the replacement waits for a spare node.
+  A failover forgets this mark below level 3, and that of a diverged replica at level 1: those levels have no record for them.

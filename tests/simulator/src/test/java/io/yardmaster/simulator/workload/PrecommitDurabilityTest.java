@@ -3,6 +3,7 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import io.yardmaster.cluster.MasterClient;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.common.Settings;
@@ -15,11 +16,13 @@ import io.yardmaster.simulator.node.NodeHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pre-committed load, whose staged rowsets cannot be cloned, while its replicas are lost. */
 class PrecommitDurabilityTest extends ScriptedFixture {
@@ -176,9 +179,7 @@ class PrecommitDurabilityTest extends ScriptedFixture {
     loseLastCopy();
     voters.forEach(voter -> voter.setCloneDelay(STEP.multipliedBy(2)));
     discardLostRows();
-    for (int count = 0; count < 30 && getPartition().visibleVersion() < 3; count++) {
-      scheduler.runFor(STEP);
-    }
+    runUntil(() -> getPartition().visibleVersion() == 3);
     if (restartsCoordinators) {
       restartCoordinators();
     }
@@ -192,6 +193,22 @@ class PrecommitDurabilityTest extends ScriptedFixture {
         .hasSize(3)
         .allMatch(voter -> node.getModel().findReplica(getTablet().id(), voter.id()) == null);
     assertHealthyWithRowCount(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RB6: a lost disk's replica is retired only after the discard is visible",
+      withExceptions = AssertionError.class)
+  void replicasAreRetiredBeforeDiscardIsVisible() {
+    commitAndLoseLastCopy();
+    List<Long> formerReplicaIds = getTablet().replicas().stream().map(Replica::id).toList();
+    voters.forEach(voter -> voter.setCloneDelay(STEP.multipliedBy(2)));
+
+    discardLostRows();
+    runUntil(() -> getPartition().visibleVersion() == 3);
+
+    assertThat(getTablet().replicas())
+        .noneMatch(replica -> formerReplicaIds.contains(replica.id()));
   }
 
   @Test
@@ -228,6 +245,13 @@ class PrecommitDurabilityTest extends ScriptedFixture {
 
   private void discardLostRows() {
     discardLostRows(txnId);
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    for (int millis = 0; !condition.getAsBoolean(); millis++) {
+      Preconditions.checkState(millis < 60_000, "The condition is false after millis=%s", millis);
+      scheduler.runFor(Duration.ofMillis(1));
+    }
   }
 
   private void commitLoad() {
