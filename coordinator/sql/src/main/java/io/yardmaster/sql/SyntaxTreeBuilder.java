@@ -33,6 +33,9 @@ public final class SyntaxTreeBuilder {
   private static final Pattern JOIN_START =
       Pattern.compile("(?i)JOIN|INNER|CROSS|LEFT|RIGHT|FULL|NATURAL");
 
+  /** A quoted time, as opposed to an alias such as 'Arrival time'. */
+  private static final Pattern TIME_TEXT = Pattern.compile(".[-0-9:. ]+.");
+
   private final SqlText text;
   private final boolean isStored;
   private final ExpressionTreeBuilder expressions;
@@ -173,11 +176,28 @@ public final class SyntaxTreeBuilder {
         Syntax.getSourceText(column.expression()));
   }
 
-  private static @Nullable String decodeColumnAlias(SqlParser.SingleColumnContext column) {
+  private @Nullable String decodeColumnAlias(SqlParser.SingleColumnContext column) {
     if (column.STRING_LITERAL() != null) {
+      if (TIME_TEXT.matcher(column.STRING_LITERAL().getText()).matches()) {
+        refuseTimeLiteral(column.STRING_LITERAL().getSymbol().getTokenIndex() - 1);
+      }
       return Syntax.decodeString(column.STRING_LITERAL().getSymbol());
     }
     return column.EMPTY_ALIAS() == null ? decodeAlias(column.identifier()) : "";
+  }
+
+  /** {@code TIME '09:00:00'} would be read as a column with an alias. */
+  private void refuseTimeLiteral(int prefixIndex) {
+    String prefix = text.tokens().get(prefixIndex).getText();
+    if (prefix.equalsIgnoreCase("TIME")
+        && !text.tokens().get(prefixIndex - 1).getText().matches("[.@]")) {
+      if (!isStored) {
+        throw Syntax.createSyntaxError(
+            text.tokens().get(prefixIndex),
+            "a TIME literal is not supported; write time('...'), or AS before an alias");
+      }
+      addReplacement(prefixIndex, "`" + prefix + "`");
+    }
   }
 
   private static @Nullable String decodeAlias(SqlParser.@Nullable IdentifierContext context) {

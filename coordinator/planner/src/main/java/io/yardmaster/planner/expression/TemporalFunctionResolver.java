@@ -162,8 +162,7 @@ final class TemporalFunctionResolver {
       List<Expr> converted =
           List.of(
               arguments.getFirst(), convertToMicroseconds(amount), createConstant("microsecond"));
-      return inheritFractionDigits(
-          guardRange(resolveWithUnit(name, converted, 2)), getFractionDigits(amount));
+      return resolveShift(name, converted, getFractionDigits(amount));
     }
     int unitDigitCount =
         switch (unit) {
@@ -171,7 +170,15 @@ final class TemporalFunctionResolver {
           case "millisecond" -> MILLISECOND_DIGITS;
           default -> 0;
         };
-    return inheritFractionDigits(guardRange(resolveWithUnit(name, arguments, 2)), unitDigitCount);
+    return resolveShift(name, arguments, unitDigitCount);
+  }
+
+  /** The digits are read before {@link #guardRange}, which can give the moment another type. */
+  private Expr resolveShift(String name, List<Expr> arguments, int minDigitCount) {
+    Expr.Call shift = resolveWithUnit(name, arguments, 2);
+    return declareFractionDigits(
+        guardRange(shift),
+        Math.max(getFractionDigits(shift.arguments().getFirst()), minDigitCount));
   }
 
   /** Makes a date_add or date_sub give NULL, and no error, outside the years 0000 to 9999. */
