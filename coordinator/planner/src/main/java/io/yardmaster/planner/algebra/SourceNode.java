@@ -3,6 +3,7 @@ package io.yardmaster.planner.algebra;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.planner.plan.LogicalPlan;
 import io.yardmaster.protocol.DataType;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import org.apache.calcite.plan.Convention;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.AbstractRelNode;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelWriter;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
@@ -27,12 +29,31 @@ public final class SourceNode extends AbstractRelNode {
     LogicalPlan readSource(List<Expr> conjuncts);
   }
 
+  /** Unlike other readers, it computes nothing. */
+  public record ScanReader(LogicalPlan.Scan scan) implements Reader {
+    @Override
+    public LogicalPlan readSource(List<Expr> conjuncts) {
+      return scan;
+    }
+  }
+
   /** {@code types} are the SQL types of the columns, which erase to those of the plan. */
   SourceNode(RelOptCluster cluster, Reader reader, List<DataType> types) {
     super(cluster, cluster.traitSetOf(Convention.NONE));
     this.reader = reader;
     this.source = Suppliers.memoize(() -> reader.readSource(List.of()));
     this.types = types;
+  }
+
+  /** Returns the estimated size of the largest stored table that {@code node} reads, or 0. */
+  public static double findMaxTableRowCount(RelNode node) {
+    double maxRowCount = 0;
+    for (RelNode descendant : Traverser.forGraph(RelNode::getInputs).breadthFirst(node)) {
+      if (descendant instanceof SourceNode leaf && leaf.reader instanceof ScanReader scanReader) {
+        maxRowCount = Math.max(maxRowCount, scanReader.scan().estimatedRowCount());
+      }
+    }
+    return maxRowCount;
   }
 
   public LogicalPlan getSource() {

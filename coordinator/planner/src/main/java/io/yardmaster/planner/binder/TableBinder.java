@@ -145,9 +145,9 @@ final class TableBinder {
       columns.add(definition.getColumn());
     }
     return createRelation(
-        _ ->
+        new SourceNode.ScanReader(
             new LogicalPlan.Scan(
-                table.id(), partitionNames, columns, null, (double) source.rowCount()),
+                table.id(), partitionNames, columns, null, (double) source.rowCount())),
         fields);
   }
 

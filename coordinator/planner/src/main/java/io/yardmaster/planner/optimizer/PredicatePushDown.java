@@ -131,6 +131,12 @@ final class PredicatePushDown {
     }
 
     @Override
+    public void onMatch(RelOptRuleCall call) {
+      KeyFilterInference.pushIntoBothInputs(call.rel(0), call.rel(1))
+          .ifPresentOrElse(call::transformTo, () -> super.onMatch(call));
+    }
+
+    @Override
     protected List<RexNode> inferJoinEqualConditions(List<RexNode> conjuncts, Join join) {
       return conjuncts;
     }

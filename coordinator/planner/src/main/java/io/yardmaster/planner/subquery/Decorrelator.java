@@ -5,13 +5,17 @@ import static io.yardmaster.planner.expression.Expressions.createCall;
 
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.expression.Expr.ColumnReference;
+import io.yardmaster.engine.type.Types;
 import io.yardmaster.planner.algebra.Algebra;
+import io.yardmaster.planner.algebra.ColumnList;
 import io.yardmaster.planner.algebra.EngineOperators;
 import io.yardmaster.planner.algebra.ExpressionConverter;
+import io.yardmaster.planner.algebra.SourceNode;
 import io.yardmaster.planner.expression.AggregateExpression;
 import io.yardmaster.planner.expression.Expressions;
 import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.protocol.DataType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,7 +88,8 @@ public final class Decorrelator {
    */
   public RelNode joinSubquery(JoinRelType type, RelNode subquery, List<Expr> conjuncts) {
     PulledUp pulledUp = pullUp(subquery);
-    return joinOuter(type, pulledUp == null ? pushDownDomain(subquery) : pulledUp, conjuncts);
+    return joinOuter(
+        type, pulledUp == null ? pushDownDomain(subquery, subquery) : pulledUp, conjuncts);
   }
 
   /**
@@ -103,11 +108,20 @@ public final class Decorrelator {
       // other
       // row: the check for several rows must not fail on a value that the outer query lacks.
       PulledUp grouped =
-          correlation.isUsedBy(aggregate) ? pullUpThroughAggregate(aggregate) : pullUp(aggregate);
+          correlation.isUsedBy(aggregate)
+              ? pullUpThroughAggregate(
+                  aggregate,
+                  Algebra.getAggregates(aggregate).stream().map(Decorrelator::widenSum).toList())
+              : pullUp(aggregate);
       List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
+      if (grouped != null) {
+        narrowSums(results, Algebra.getColumns(grouped.node()));
+      }
       return appendColumns(
           joinOuter(
-              JoinRelType.LEFT, grouped == null ? pushDownDomain(aggregate) : grouped, List.of()),
+              JoinRelType.LEFT,
+              grouped == null ? pushDownDomain(aggregate, aggregate.getInput()) : grouped,
+              List.of()),
           values.stream()
               .map(value -> value.replaceColumns(column -> results.get(column.index())))
               .toList());
@@ -164,7 +178,7 @@ public final class Decorrelator {
       case Filter filter -> pullUpFromFilter(filter);
       case Project project when !project.containsOver() -> pullUpThroughProject(project);
       case Aggregate aggregate when !aggregate.getGroupSet().isEmpty() ->
-          pullUpThroughAggregate(aggregate);
+          pullUpThroughAggregate(aggregate, Algebra.getAggregates(aggregate));
       default -> null;
     };
   }
@@ -201,9 +215,10 @@ public final class Decorrelator {
   }
 
   /** Groups by the inner value of each equality too, so that the equality selects whole groups. */
-  private @Nullable PulledUp pullUpThroughAggregate(Aggregate aggregate) {
+  private @Nullable PulledUp pullUpThroughAggregate(
+      Aggregate aggregate, List<AggregateExpression> calls) {
     // A sum could overflow in a group that no outer row selects.
-    boolean canFail = Algebra.getAggregates(aggregate).stream().anyMatch(Decorrelator::canOverflow);
+    boolean canFail = calls.stream().anyMatch(Decorrelator::canOverflow);
     PulledUp input = canFail ? null : pullUp(aggregate.getInput());
     if (input == null) {
       return null;
@@ -223,8 +238,32 @@ public final class Decorrelator {
     }
     int addedKeyCount = keys.size();
     keys.addAll(Algebra.getGroupKeys(aggregate));
-    RelNode grouped = algebra.createAggregate(input.node(), keys, Algebra.getAggregates(aggregate));
+    RelNode grouped = algebra.createAggregate(input.node(), keys, calls);
     return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
+  }
+
+  /** As a DECIMAL, a sum of BIGINTs cannot overflow. */
+  private static AggregateExpression widenSum(AggregateExpression call) {
+    return call.kind() == AggregateCall.Kind.SUM
+            && call.arguments().getFirst().type().equals(Types.BIGINT)
+        ? new AggregateExpression(
+            call.kind(),
+            List.of(
+                call.arguments().getFirst().castTo(Types.createDecimal(MAX_SAFE_SUM_PRECISION, 0))),
+            call.distinct(),
+            call.orderBy())
+        : call;
+  }
+
+  /** Converts each result of {@link #widenSum} back with an operator that fails on overflow. */
+  private void narrowSums(List<Expr> results, List<Expr> groupedColumns) {
+    for (int index = 0; index < results.size(); index++) {
+      Expr column = Expressions.shiftColumns(groupedColumns.get(index), Algebra.getWidth(outer));
+      if (Types.isDecimal(column.type()) && results.get(index).type().equals(Types.BIGINT)) {
+        results.set(
+            index, createCall("int_divide", column, Expressions.createConstant(BigDecimal.ONE)));
+      }
+    }
   }
 
   private static boolean canOverflow(AggregateExpression call) {
@@ -232,7 +271,7 @@ public final class Decorrelator {
       return false;
     }
     DataType type = call.arguments().getFirst().type();
-    return type.equals(call.getType()) || type.getPrecision() > MAX_SAFE_SUM_PRECISION;
+    return type.equals(Types.BIGINT) || type.getPrecision() > MAX_SAFE_SUM_PRECISION;
   }
 
   private @Nullable Equality matchEquality(Expr predicate) {
@@ -246,13 +285,67 @@ public final class Decorrelator {
     return null;
   }
 
-  private PulledUp pushDownDomain(RelNode subquery) {
+  /** The caller needs no result for an outer row for which {@code rowSource} is empty. */
+  private PulledUp pushDownDomain(RelNode subquery, RelNode rowSource) {
     List<Expr> placeholders = List.copyOf(correlation.getOuterColumns().keySet());
     RelNode unnested =
-        new DomainPushDown(algebra, domainSource.get(), correlation).pushInto(subquery);
+        new DomainPushDown(algebra, reduceDomainSource(rowSource), correlation).pushInto(subquery);
     return new PulledUp(
         moveLeadingColumnsToEnd(unnested, placeholders.size()),
         Algebra.matchLeadingColumns(placeholders, Algebra.getWidth(subquery)));
+  }
+
+  /**
+   * A domain is held in memory. If the outer query reads a larger table than {@code rowSource}, it
+   * is reduced to the rows that the correlated equalities match.
+   */
+  private RelNode reduceDomainSource(RelNode rowSource) {
+    RelNode source = domainSource.get();
+    Filter filter = findLowestCorrelatedFilter(rowSource);
+    PulledUp rows =
+        filter == null
+                || SourceNode.findMaxTableRowCount(source)
+                    <= SourceNode.findMaxTableRowCount(filter)
+            ? null
+            : pullUpFromFilter(filter);
+    if (rows == null) {
+      return source;
+    }
+    ColumnList keys = new ColumnList(List.of());
+    List<Expr> conjuncts = new ArrayList<>();
+    for (Expr predicate : rows.predicates()) {
+      Equality equality = matchEquality(predicate);
+      if (equality != null) {
+        Expr key = equality.innerValue();
+        conjuncts.add(
+            createCall(
+                "equal",
+                Expressions.replaceParts(equality.outerValue(), correlation.getOuterColumns()),
+                new ColumnReference(Algebra.getWidth(source) + keys.findOrAdd(key), key.type())));
+      }
+    }
+    return conjuncts.isEmpty()
+        ? source
+        : algebra.createJoin(
+            JoinRelType.SEMI,
+            source,
+            algebra.createAggregate(rows.node(), keys.getExpressions(), List.of()),
+            conjuncts);
+  }
+
+  /** Searches only below the operators that return no row for an empty input. */
+  private @Nullable Filter findLowestCorrelatedFilter(RelNode node) {
+    return switch (node) {
+      case Filter filter ->
+          correlation.isUsedBy(filter.getInput())
+              ? findLowestCorrelatedFilter(filter.getInput())
+              : filter;
+      case Project project when !project.containsOver() ->
+          findLowestCorrelatedFilter(project.getInput());
+      case Aggregate aggregate when !aggregate.getGroupSet().isEmpty() ->
+          findLowestCorrelatedFilter(aggregate.getInput());
+      default -> null;
+    };
   }
 
   private RelNode moveLeadingColumnsToEnd(RelNode node, int columnCount) {

@@ -2,6 +2,7 @@ package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.KnownIssueError.assertCorrectBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,21 @@ class AnswerKnownIssuesTest {
         database.executeSql("SELECT share = 0.66667 AND share < 0.6666668 FROM shares");
 
     assertCorrectBehavior(() -> assertThat(rows).containsExactly("0"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQL-26: a correlated subquery fails for an outer row that LIMIT removes",
+      withExceptions = KnownIssueError.class)
+  void evaluatesSubqueryOnlyForRowsWithinLimit() {
+    String sql =
+        """
+        SELECT (SELECT i.number FROM numbers('number' = '3') i WHERE i.number <= o.number)
+        FROM numbers('number' = '3') o ORDER BY o.number LIMIT 1
+        """;
+
+    assertCorrectBehavior(
+        () -> assertThatCode(() -> database.executeSql(sql)).doesNotThrowAnyException());
   }
 
   @Test
