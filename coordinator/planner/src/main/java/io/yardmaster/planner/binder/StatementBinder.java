@@ -6,9 +6,9 @@ import io.yardmaster.planner.algebra.Algebra;
 import io.yardmaster.planner.context.NamedColumn;
 import io.yardmaster.planner.context.PlanningContext;
 import io.yardmaster.planner.expression.Conversions;
-import io.yardmaster.planner.expression.Quotients;
 import io.yardmaster.planner.expression.Slots;
 import io.yardmaster.planner.expression.SqlTypes;
+import io.yardmaster.planner.expression.StoredValues;
 import io.yardmaster.planner.plan.ResultColumn;
 import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.SqlTextParser;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Project;
 
 /** The entry to this package. An instance binds one query or one expression. */
 public final class StatementBinder {
@@ -40,7 +41,7 @@ public final class StatementBinder {
 
   /** {@code storedTypes} are the types of the columns that will store the result, if any do. */
   public BoundQuery bindQuery(Query query, List<DataType> storedTypes) {
-    Relation result = new QueryBinder(context).bindQuery(query, scope);
+    Relation result = divideExactly(new QueryBinder(context).bindQuery(query, scope), storedTypes);
     PlanLimits.checkOperatorCount(result.node());
     List<Expr> values = new ArrayList<>();
     for (Expr value : result.getValues()) {
@@ -48,7 +49,7 @@ public final class StatementBinder {
       values.add(
           Conversions.convertToResult(
               index < storedTypes.size()
-                  ? Quotients.roundForColumn(value, storedTypes.get(index))
+                  ? StoredValues.adaptToColumn(value, storedTypes.get(index))
                   : value));
     }
     List<ResultColumn> columns = new ArrayList<>();
@@ -78,6 +79,29 @@ public final class StatementBinder {
     QueryBlock block = new QueryBlock(context, scope, Field.createFields(qualifier, columns));
     Expr bound = new ExpressionBinder(block, Clause.ARGUMENT).bindTypedExpression(expression);
     return context.getSlots().pinAndFold(Conversions.convertToResult(bound));
+  }
+
+  /** Applies {@link StoredValues#divideExactly} to the outermost select list of {@code query}. */
+  private Relation divideExactly(Relation query, List<DataType> storedTypes) {
+    if (storedTypes.isEmpty()
+        || !(query.node() instanceof Project project)
+        || project.containsOver()) {
+      return query;
+    }
+    List<Expr> columns =
+        new ArrayList<>(context.getAlgebra().getConverter().toEngine(project.getProjects()));
+    List<Field> fields = new ArrayList<>(query.fields());
+    for (int index = 0; index < Math.min(fields.size(), storedTypes.size()); index++) {
+      Expr quotient = StoredValues.divideExactly(columns.get(index), storedTypes.get(index));
+      if (!quotient.equals(columns.get(index))) {
+        Expr reference = Field.referenceColumn(index, quotient.type());
+        columns.set(index, quotient);
+        fields.set(index, fields.get(index).mapValue(_ -> reference));
+      }
+    }
+    return fields.equals(query.fields())
+        ? query
+        : new Relation(context.getAlgebra().createProjection(project.getInput(), columns), fields);
   }
 
   private static OptionalInt findDeclaredDigits(DataType type) {

@@ -97,7 +97,7 @@ public final class FunctionResolver {
 
       case "hex" -> resolveHex(checkArgumentCount(name, arguments, 1, 1).getFirst());
       case "round for column" ->
-          Quotients.roundForColumn(
+          StoredValues.adaptToColumn(
               checkArgumentCount(name, arguments, 2, 2).getFirst(), arguments.getLast().type());
       case "engine nullif" -> OverloadResolver.resolveCall("nullif", arguments);
       case "conv unsigned" -> OverloadResolver.resolveCall("conv", arguments);

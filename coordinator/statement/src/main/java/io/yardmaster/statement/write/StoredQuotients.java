@@ -5,21 +5,23 @@ import io.yardmaster.protocol.DataType;
 import io.yardmaster.sql.tree.SqlExpression;
 import java.util.List;
 
-/** Gives a decimal quotient the fraction digits of the column that stores it. */
+/** Tells the planner the column that stores a value, which decides the digits of a quotient. */
 final class StoredQuotients {
   private StoredQuotients() {}
 
-  /** The planner leaves a {@code value} that is no such quotient as it is. */
+  /** The planner changes only a quotient, and a date or time for a text column. */
   static SqlExpression roundForColumn(SqlExpression value, DataType columnType) {
-    if (!Types.isDecimal(columnType) && !Types.isFloatingPoint(columnType)) {
+    if (Types.isTemporal(columnType) || columnType.equals(Types.BOOLEAN)) {
       return value;
     }
+    String typeName =
+        Types.isString(columnType) ? "char" : Types.isInteger(columnType) ? "bigint" : "double";
     SqlExpression nullValue = new SqlExpression.Constant(null);
     SqlExpression typedNull =
         Types.isDecimal(columnType)
             ? new SqlExpression.Cast(
                 nullValue, "decimal", List.of(columnType.getPrecision(), columnType.getScale()))
-            : new SqlExpression.Cast(nullValue, "double", List.of());
+            : new SqlExpression.Cast(nullValue, typeName, List.of());
     return new SqlExpression.Call("round for column", value, typedNull);
   }
 }

@@ -1,0 +1,11 @@
+# WRITES-25: a DATETIME was stored in a text column with other fraction digits
+
+**Found by** an independent tester (a model) of the write path.
+
+**Symptom.** `SET note = seen` stored `10:00:00.500000` for a DATETIME(3), whose CAST gives `10:00:00.500`.
+
+**Cause.** The load formatted the value, and does not know its declared digits.
+
+**Fix.** The planner converts it for a text column, in `StoredValues`.
+
+**Test.** `quotients.test`.

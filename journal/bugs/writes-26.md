@@ -1,0 +1,15 @@
+# WRITES-26: a quotient of integers was stored with the precision of a DOUBLE
+
+**Found by** an independent tester (a model) of the write path.
+
+**Symptom.** `SET us = ns / 1000` stored a wrong last digit in 128 of 1,000 rows.
+
+**Cause.** As in Doris, such a quotient is a DOUBLE. [CLIENTS-26](clients-26.md) covered only decimal quotients.
+
+**Fix.** If `SET`, `VALUES` or the outermost select list of an INSERT gives it to an integer or DECIMAL column, it is computed exactly and
+rounded once.
+
+**Remains.** Inside a larger expression, an inner query, a set operation, or as a group or sort key, it is the DOUBLE that docs/sql.md
+describes. `DIV`, or a CAST of the dividend to DECIMAL, is exact everywhere.
+
+**Test.** `quotients.test`.
