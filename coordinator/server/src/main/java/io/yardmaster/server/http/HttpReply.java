@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -22,15 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class HttpReply {
   public static final String JSON_CONTENT_TYPE = "application/json; charset=UTF-8";
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_REASON_LENGTH = 1000;
 
-  private final int status;
+  private final HttpResponseStatus status;
   private final String contentType;
   private final byte[] body;
   private final Map<String, String> headers;
   private final Runnable writeListener;
 
   private HttpReply(
-      int status,
+      HttpResponseStatus status,
       String contentType,
       byte[] body,
       Map<String, String> headers,
@@ -44,7 +47,7 @@ public final class HttpReply {
 
   /** The caller must not modify {@code body} afterwards. */
   public static HttpReply ofBytes(int status, String contentType, byte[] body) {
-    return new HttpReply(status, contentType, body, Map.of(), () -> {});
+    return new HttpReply(HttpResponseStatus.valueOf(status), contentType, body, Map.of(), () -> {});
   }
 
   public static HttpReply ofText(int status, String text) {
@@ -73,7 +76,7 @@ public final class HttpReply {
 
   /** Returns whether the reply tells the client to send the same request again. */
   public boolean isRetryable() {
-    return status == 503 || headers.containsKey("retry-after");
+    return status.code() == 503 || headers.containsKey("retry-after");
   }
 
   /** Returns the text of a member of the JSON body, or the empty string if there is none. */
@@ -82,7 +85,18 @@ public final class HttpReply {
   }
 
   public HttpReply withStatus(int newStatus) {
-    return new HttpReply(newStatus, contentType, body, headers, writeListener);
+    return new HttpReply(
+        HttpResponseStatus.valueOf(newStatus), contentType, body, headers, writeListener);
+  }
+
+  /** Reduces {@code reason} to what a status line can hold. */
+  public HttpReply withStatus(int newStatus, String reason) {
+    String phrase =
+        CharMatcher.inRange(' ', '~')
+            .negate()
+            .replaceFrom(Ascii.truncate(reason, MAX_REASON_LENGTH, "..."), '?');
+    return new HttpReply(
+        new HttpResponseStatus(newStatus, phrase), contentType, body, headers, writeListener);
   }
 
   public HttpReply withHeader(String name, String value) {
@@ -107,8 +121,7 @@ public final class HttpReply {
 
   FullHttpResponse toResponse() {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)

@@ -70,12 +70,13 @@ final class StreamLoadRoutes {
     router.addRoute(
         "PUT",
         "/api/{db}/{table}/_stream_load",
-        new KafkaConnectorRoute(
-            (body, ownsLabel) ->
-                authentication.requireUser(
-                    (call, identity) -> runLoad(call, identity, body, ownsLabel),
-                    loader::recordRefusal),
-            loadMemory));
+        new SparkConnectorRoute(
+            new KafkaConnectorRoute(
+                (body, ownsLabel) ->
+                    authentication.requireUser(
+                        (call, identity) -> runLoad(call, identity, body, ownsLabel),
+                        loader::recordRefusal),
+                loadMemory)));
     router.addRoute("GET", ERROR_LOG_PATH, authentication.requireUser(this::getErrorLog));
   }
 

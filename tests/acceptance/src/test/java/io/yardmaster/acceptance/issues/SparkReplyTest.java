@@ -1,0 +1,48 @@
+package io.yardmaster.acceptance.issues;
+
+import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends the headers of the Spark connector, which reliably notices only an HTTP error. */
+class SparkReplyTest {
+  private static final String SPARK_LABEL = "spark-doris-2-4-0-1799503135000";
+
+  @ParameterizedTest
+  @CsvSource({
+    "label, " + SPARK_LABEL + ", 1, 200, OK",
+    "label, " + SPARK_LABEL + ", Zürich, 422, Z?rich",
+    "group_commit, sync_mode, x, 422, Line 1",
+    "label, scans-0042, x, 200, OK"
+  })
+  void onlyFailedLoadOfSparkGetsHttpError(
+      String headerName, String headerValue, String body, int expectedStatus, String expectedReason)
+      throws IOException {
+    IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
+    String url =
+        "http://%s/api/%s/scans/_stream_load"
+            .formatted(database.client().httpAddress(), database.name());
+    HttpURLConnection request = (HttpURLConnection) URI.create(url).toURL().openConnection();
+    request.setRequestMethod("PUT");
+    request.setRequestProperty("Authorization", database.client().formatAuthorizationHeader());
+    request.setRequestProperty("User-Agent", "Apache-HttpClient/4.5.13");
+    request.setRequestProperty("Content-Type", "text/plain; charset=UTF-8");
+    request.setRequestProperty(headerName, headerValue);
+    request.setChunkedStreamingMode(0);
+    request.setDoOutput(true);
+    try (OutputStream output = request.getOutputStream()) {
+      output.write(body.getBytes(UTF_8));
+    }
+
+    assertThat(request.getResponseCode()).isEqualTo(expectedStatus);
+    assertThat(request.getResponseMessage()).contains(expectedReason);
+    request.disconnect();
+  }
+}
