@@ -73,9 +73,7 @@ public final class RemoteMasterClient implements MasterClient {
     return propose(JournalRecord.newBuilder().setCommand(record), COMMAND_TIMEOUT)
         .thenCompose(
             reply ->
-                metadata
-                    .awaitImage(
-                        image -> image.journalIndex() >= reply.getJournalIndex(), COMMAND_TIMEOUT)
+                awaitReplay(reply.getJournalIndex())
                     .thenCompose(_ -> awaitReplicasCreated(reply.getOutcome())));
   }
 
@@ -168,6 +166,20 @@ public final class RemoteMasterClient implements MasterClient {
             reply -> {
               MasterMethods.requireAccepted(reply);
               return reply;
+            });
+  }
+
+  /** A plain timeout would invite a repetition of the accepted command, which undoes a swap. */
+  private CompletableFuture<?> awaitReplay(long journalIndex) {
+    return metadata
+        .awaitImage(image -> image.journalIndex() >= journalIndex, COMMAND_TIMEOUT)
+        .exceptionally(
+            failure -> {
+              throw new YardmasterException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "A change of the metadata has taken effect at journalIndex=%d, which this coordinator has not reached. Check the result on another coordinator before repeating the request"
+                      .formatted(journalIndex),
+                  failure);
             });
   }
 

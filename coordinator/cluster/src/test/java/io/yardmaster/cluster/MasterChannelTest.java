@@ -9,11 +9,13 @@ import io.yardmaster.common.ThreadEventLoop;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.Leader;
 import io.yardmaster.consensus.MetadataJournal;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
 import io.yardmaster.rpc.PeerClient;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -54,6 +56,26 @@ class MasterChannelTest {
 
     assertThat(firstAttempt).isNotDone();
     assertThat(getErrorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void acceptedCommandIsNoFailureIfLocalMetadataLags() throws InterruptedException {
+    MetadataView metadata =
+        Reflection.newProxy(
+            MetadataView.class,
+            (_, _, _) ->
+                CompletableFuture.failedFuture(
+                    new YardmasterException(ErrorCode.TIMEOUT, "no image")));
+    attempts.clear();
+    CompletableFuture<Outcome> result =
+        new RemoteMasterClient("follower:9010", channel, metadata, loop, new Random(0))
+            .execute(Command.getDefaultInstance());
+
+    attempts.take().complete(OutcomeReply.newBuilder().setJournalIndex(7).build());
+
+    YardmasterException error = YardmasterException.from(result.exceptionNow());
+    assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(error).hasMessageContaining("has taken effect");
   }
 
   private CompletableFuture<OutcomeReply> recordAttempt() {
