@@ -1,7 +1,8 @@
 # Design decisions
 
 One file per decision, with its options, numbers and wrong guesses. G1 to G19 name the performance goals, and S1 to S14 the
-safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs) has one file for each bug, by its id.
+safety rules; [rules-and-goals.md](rules-and-goals.md) lists both. [bugs/](bugs) has one file for each bug, by its id,
+and [open-bugs.md](open-bugs.md) lists what remains of them.
 
 ## Foundations
 

@@ -1,0 +1,78 @@
+# Open bugs
+
+What remains of the bugs in [bugs/](bugs), whose files have the details. Each named test is marked `@ExpectedToFail`.
+"None recorded" means that the file gives neither an attempt nor a reason. The table omits deliberate behavior, gaps in
+monitoring, and memory estimates that no run has shown to fail.
+
+| Id | What remains | Attempt or reason | Test |
+|---|---|---|---|
+| **Journal** | | | |
+| [RA6](bugs/ra6.md), [CORE-11](bugs/core-11.md) | Old disks on a majority pass if the lost entries left no trace on a node, or if memory was reverted too. | Nothing shows the loss, or no event starts the check. | `waitsForOperatorWithDiskFromBeforeDefinition`, `waitsForOperatorIfWatermarkIsRevertedToo` |
+| [RA7](bugs/ra7.md) | The only voter drops damaged last entries that reached no node. | They look like a torn write. | `waitsForOperatorIfZeroedEndOfLogHeldDefinition` |
+| [JOURNAL-12](bugs/journal-12.md) | A current disk that is restored before the loss report is truncated. | Its entries look uncommitted. | `currentDiskRestoredBeforeLossReportKeepsItsEntries` |
+| [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
+| [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
+| [HISTORY-15](bugs/history-15.md) | An observer that runs during a restore can skip an entry, until the digest stops it. | No fix tried. | none |
+| [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | None recorded. | none |
+| [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | None recorded. | none |
+| [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
+| [JOURNAL-11](bugs/journal-11.md) | The first voter of a grown cluster repairs a damaged snapshot only once another reaches it. | It cannot know of them. | none |
+| [CORE-14](bugs/core-14.md) | The wrong clock of an only voter drops dynamic partitions early. | There is no second clock. | none |
+| **Recovery and cut-over** | | | |
+| [RA5](bugs/ra5.md), RB7, RD2 | A recovery loses later labels, pre-commits, accounts and definitions. | No fix is possible: the nodes hold no trace. | `laterLabelStaysTaken`, `laterPrecommitIsKept`, `laterRevocationIsKept` |
+| [OPERATOR-17](bugs/operator-17.md) | A recovery restores a shorter retention that drops nothing yet. | As for RA5. | `laterRetentionIsKept` |
+| [OPERATOR-24](bugs/operator-24.md) | A survivor that missed only DDL passes for current. | As for RA5. | `refusesAVoterThatMissedOnlyDefinitions` |
+| [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
+| [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | None recorded. | none |
+| [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | none |
+| [OPERATOR-32](bugs/operator-32.md) | A swapped table that is in the recycle bin during the export loses inherited labels. | None recorded. | none |
+| [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | none |
+| [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | none |
+| [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | None recorded. | none |
+| [OPERATOR-3](bugs/operator-3.md) | A concurrent snapshot can fail `export --allow-stale`. | None recorded. | none |
+| [RUNBOOK-5](bugs/runbook-5.md) | An adoption accepts a wrong ascending bucket order of pre-committed rows. | No fix is possible: no call reads staged rows. | `reportsAWrongAscendingBucketOrderOfPrecommittedRows` |
+| [RB8](bugs/rb8.md) | An adoption accepts missing labels, and two swapped columns of one definition. | No fix is possible: the nodes hold neither labels nor names. | none |
+| [RUNBOOK-6](bugs/runbook-6.md) | Without `bootstrap_for_adoption`, a cluster is ready before its adoption. | No fix is possible: it equals a new cluster. | `isNotReadyBeforeAdoptionWithDefaultSettings` |
+| **Writes** | | | |
+| [RA1](bugs/ra1.md), [RE4](bugs/re4.md) | Connectors lose or repeat a batch by themselves. | They discard the buffer, or send a new label. | none |
+| [CLIENTS-5](bugs/clients-5.md) | A load whose sender has gone can still commit. | A sender that vanishes without a close is not noticed. | none |
+| [CLIENTS-27](bugs/clients-27.md) | An unquoted final CR is read as part of the line end. | No fix is possible: the bytes are equal. | `storesUnquotedFinalCarriageReturn` |
+| [CLIENTS-3](bugs/clients-3.md) | Question marks that a client substitutes in a header are accepted. | They look like intended ones. | none |
+| [CLIENTS-35](bugs/clients-35.md) | A delete marker that only a skipped header line names is ignored. | That line names no fields. | none |
+| [WRITES-27](bugs/writes-27.md) | A renamed JSON key with several readers loses its JSON type. | No fix tried. | `keepsJsonTypeOfKeyWithSeveralReaders` |
+| [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | none |
+| [RC3](bugs/rc3.md) | A partial update whose keys exceed its memory conflicts with loads of other keys. | A check against deltas was built and removed. | `commitsLargePartialUpdateBesideLoadOfOtherKey` |
+| [RC4](bugs/rc4.md) | So does an UPDATE or DELETE that reads the changed partitions for over 2 s. | As for RC3. | `updatesSlowPartitionBesideLoadsOfOtherKeys` |
+| [RC5](bugs/rc5.md) | A pre-commit conflicts with other keys above 65,536 keys, or if the values together exceed a sum's type. | Key hashes for sums were not tried. | `addsSumOfOtherKeyBesidePrecommit` |
+| [WRITES-1](bugs/writes-1.md) | Concurrent statements on several coordinators, and repair, can exceed a node's budget of delete predicates. | None recorded. | none |
+| [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | none |
+| [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | None recorded. | none |
+| [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | none |
+| **Answers and clients** | | | |
+| [RB5](bugs/rb5.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively` |
+| [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
+| [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
+| [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
+| [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
+| [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | none |
+| [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | None recorded. | none |
+| [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | None recorded. | none |
+| **Nodes and repair** | | | |
+| [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | none |
+| [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | None recorded. | none |
+| [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
+| [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
+| [RC13](bugs/rc13.md) | Compaction takes the space that is left for loads. | Two policies failed; the frozen node decides. | `acceptsLoadsWhileLiveRowsFitTheDisk` |
+| [CORE-7](bugs/core-7.md) | Loads can take a small disk above its watermark until it is relieved. | The later size of a partition is unknown. | none |
+| [CORE-16](bugs/core-16.md) | The backup of a pre-commit is never split or rebalanced. | None recorded. | none |
+| [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | None recorded. | none |
+| [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
+| [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
+| **Only with earlier levels, manifests or releases** | | | |
+| [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit regains no lost copy, also before a final cut-over. | No call reads staged rows. | `keepsStagedPrecommitAtLevelTwo` |
+| [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | `waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup` |
+| [RE5](bugs/re5.md) | At level 1, a retry across a swap gets `LABEL_EXISTS`. | Replay must equal that of release 0.1.0. | `recognizesRetryAcrossSwapAtLevelOne` |
+| [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | Labels are released or described wrongly after DDL. | The fixes need level 3. | none |
+| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-10](bugs/writes-10.md), [WRITES-18](bugs/writes-18.md) | Parts of these bugs. | The fixes need a higher level. | none |
+| [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit state. | Released readers refuse unknown fields. | none |
+| [JOURNAL-8](bugs/journal-8.md), [LEADS-4](bugs/leads-4.md), [RA9](bugs/ra9.md), [WRITES-6](bugs/writes-6.md), [WRITES-8](bugs/writes-8.md) | Parts of these bugs. | The fixes need upgraded coordinators. | none |
