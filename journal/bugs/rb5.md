@@ -24,7 +24,9 @@ The record's other points are differences that docs/sql.md lists.
 arithmetic. Now a guard column is NULL for such a value, and `GuardColumns` computes a row from the rounded columns, as before the fix, exactly
 if its guard digits would overflow. Of 1,700 generated queries, those that the first fix answered kept their answers.
 The test for an overflow repeats a part of the arithmetic, and the sum of such a
-column is two sums. Dropping the guard digits of wide types instead would have undone the fix for every `sum(a) / sum(b)`.
+column is two sums: for a million rows, a tester measured 0.59 s of node CPU time, against 0.17 s with the first fix and 0.05 s before it (REVIEW-10).
+The cost is quadratic in the operators of one expression: 30 terms over 10,000 rows took 4.2 s instead of 0.2 s.
+Dropping the guard digits of wide types instead would have undone the fix for every `sum(a) / sum(b)`.
 
 **Remains.** Comparisons of a quotient are not transitive: `2.0 / 3` equals 0.66667, and is also less than 0.6666668. MariaDB 10.11 rounds each
 operand to its own type, and answers 1 and 0. But for one row with `a = 2.0` it also answers 0 to `max(a / 3) = avg(a / 3)` and to

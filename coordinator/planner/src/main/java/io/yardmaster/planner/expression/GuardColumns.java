@@ -122,10 +122,25 @@ public final class GuardColumns {
     return switch (unrounded) {
       case Expr.Call call when isCallTo(call, READ) -> call.arguments().getLast();
       case Expr.Call call when propagatesGuardDigits(call) ->
-          OverloadResolver.resolveCall(
-              call.function(), mapArguments(call, GuardColumns::useRoundedColumns).arguments());
+          resolveFallbackCall(mapArguments(call, GuardColumns::useRoundedColumns));
       default -> unrounded;
     };
+  }
+
+  /**
+   * The guard digits of a narrower branch, such as 1 / x, would make a wider one overflow again.
+   */
+  private static Expr resolveFallbackCall(Expr.Call call) {
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    if (!Quotients.isOperator(call)) {
+      DataType type = OverloadResolver.resolveEngineCall(call.function(), arguments).type();
+      arguments.replaceAll(
+          value ->
+              Quotients.hasGuardDigits(value) && !value.type().equals(type)
+                  ? new Expr.Call("cast", type, List.of(Coercions.coerce(value, type)))
+                  : value);
+    }
+    return OverloadResolver.resolveCall(call.function(), arguments);
   }
 
   private static Expr useGuardColumns(Expr unrounded) {
