@@ -6,4 +6,5 @@
 - **Fix.** It repeats the stored report. Only a forced recovery or another disk ends one.
 - **Cost.** A report that a foreign node caused now needs `force-recovery` even after that node has stopped.
 - **Test.** `ForcedRecoveryIdsTest.repeatsLossReportThatNoNodeConfirms`.
-- **Remains.** The tester also saw a running observer skip one entry after such a restore, because the restored voters reuse the outdated master's term. The [metadata digest](rb9.md) stopped it within 5 s, and it gave no wrong answer. No fix was tried; the manual says to stop the observers.
+- **Second fix.** The tester also saw a running observer skip one entry after such a restore, because the restored voters reuse the outdated master's term. An observer now exits, and is refilled, if that term continues without its report: `ConfirmationTest.observerOfOutdatedJournalStopsIfItsTermContinuesWithoutReport`.
+- **Remains.** An observer that missed the report cannot tell the two leaders apart, and only the [metadata digest](rb9.md) stops it. So the manual says to stop the observers.

@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.consensus.storage.LossReports;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -27,7 +28,8 @@ record DivergenceCheck(
 
   /** Compares the last entry that {@code request} names and that is committed here. */
   void checkEntries(AppendEntriesRequest request) {
-    // A log with an entry of the leader's term is a prefix of the leader's.
+    checkReusedTerm(request);
+    // Any other log with an entry of the leader's term is a prefix of the leader's.
     if (request.getTerm() <= state.getLastPosition().getTerm()
         || request.getTerm() < state.getMember().getTerm()) {
       return;
@@ -48,6 +50,21 @@ record DivergenceCheck(
         || (index == snapshot.getIndex() && term != snapshot.getTerm())
         || (index < snapshot.getIndex() && term > snapshot.getTerm())) {
       stopMember(term, index);
+    }
+  }
+
+  /**
+   * Voters on restored disks ask no observer for its term, and so can reuse that of a leader which
+   * reported a loss. That leader never withdraws its report.
+   */
+  private void checkReusedTerm(AppendEntriesRequest request) {
+    LogPosition last = state.getLastPosition();
+    if (LossReports.isLogOutdated(state.getMember().getLossReportTerm(), last)
+        && request.getTerm() == last.getTerm()
+        && !state.getLatestPeerSets().voters().contains(node.getServerId())
+        && node.getLastCommittedIndex() >= last.getIndex()
+        && IdentityCheck.findDescriptor(request).filter(leader -> leader.getLossReportTerm() == 0).isPresent()) {
+      stopMember(last.getTerm(), last.getIndex());
     }
   }
 

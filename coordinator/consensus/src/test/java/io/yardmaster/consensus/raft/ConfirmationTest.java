@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.consensus.MemberRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,6 +171,27 @@ class ConfirmationTest extends JournalFixture {
     assertThat(restoredVoter.getJournal().getStatus().appliedIndex())
         .as("the index up to which it has applied the outdated leader's log")
         .isEqualTo(0);
+  }
+
+  @Test
+  @Tag("long")
+  void observerOfOutdatedJournalStopsIfItsTermContinuesWithoutReport() throws IOException {
+    TestMember voter = startCluster(1);
+    TestMember observer = startNewMember(MemberRole.OBSERVER);
+    assertNothingLost();
+    voter.disableConfirmation();
+    voter.rebootMachine();
+    voter.start();
+    PendingConfirmation confirmation = waitForUnconfirmedLeader().getJournal().findPendingConfirmation().orElseThrow();
+    waitUntil("the observer has caught up", () -> observer.getJournal().getStatus().appliedIndex() == voter.getJournal().getStatus().appliedIndex());
+    confirmation.reportLoss("version=7");
+    assertNoLeaderIsElected();
+
+    // Its heartbeats then equal those of a leader on restored disks that reuses the term.
+    confirmation.confirmJournal();
+
+    waitUntil("the observer stops", observer.getFatalError()::isDone);
+    assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
   }
 
   /** Returns the leader that reports the loss. */
