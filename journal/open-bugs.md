@@ -12,7 +12,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [JOURNAL-12](bugs/journal-12.md) | A current disk that is restored before the loss report is truncated. | Its entries look uncommitted. | `currentDiskRestoredBeforeLossReportKeepsItsEntries` |
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
 | [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
-| [HISTORY-15](bugs/history-15.md) | An observer that runs during a restore can skip an entry, until the digest stops it. | No fix tried. | none |
+| [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
 | [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | None recorded. | none |
 | [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | None recorded. | none |
 | [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
@@ -49,7 +49,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | None recorded. | none |
 | [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | none |
 | **Answers and clients** | | | |
-| [RB5](bugs/rb5.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively` |
+| [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively` |
 | [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |

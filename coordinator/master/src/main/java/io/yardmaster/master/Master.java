@@ -149,7 +149,8 @@ public final class Master implements LeadershipListener {
   private void beginTerm(long raftTerm) {
     Term newTerm = replaceTerm(raftTerm);
     Optional<PendingConfirmation> confirmation = environment.journal().findPendingConfirmation();
-    if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)) {
+    if (ForcedRecovery.isPending(newTerm.getImage(), raftTerm)
+        && confirmation.filter(PendingConfirmation::hasLossReport).isEmpty()) {
       logger.info("Reading the nodes' epochs after a forced recovery");
       new ForcedRecovery(
               newTerm, epoch -> finishForcedRecovery(newTerm, raftTerm, confirmation, epoch))

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForcedRecoveryIdsTest {
   private static final long CLUSTER_ID = 7;
@@ -86,13 +87,14 @@ class ForcedRecoveryIdsTest {
     assertThat(history.image().epoch() == 1).isEqualTo(expectsLossReport);
   }
 
-  @Test
-  void repeatsLossReportThatNoNodeConfirms() {
+  @ParameterizedTest
+  @ValueSource(longs = {2, FORCED_TERM})
+  void repeatsLossReportThatNoNodeConfirms(long raftTerm) {
     StubConfirmation confirmation =
         new StubConfirmation(
             /* hasOrder= */ false, /* hasLossReport= */ true, new CompletableFuture<>());
 
-    History history = startMaster(/* raftTerm= */ 2, 3, /* nodeEpoch= */ 1, confirmation);
+    History history = startMaster(raftTerm, 3, /* nodeEpoch= */ 1, confirmation);
 
     assertThat(confirmation.lossReport()).isDone();
     assertThat(history.image().epoch()).isEqualTo(1);

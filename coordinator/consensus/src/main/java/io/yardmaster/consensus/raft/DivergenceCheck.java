@@ -1,6 +1,5 @@
 package io.yardmaster.consensus.raft;
 
-import io.yardmaster.consensus.storage.LossReports;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -11,6 +10,7 @@ import io.yardmaster.consensus.proto.JournalDescriptor;
 import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
+import io.yardmaster.consensus.storage.LossReports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.function.Consumer;
@@ -63,7 +63,9 @@ record DivergenceCheck(
         && request.getTerm() == last.getTerm()
         && !state.getLatestPeerSets().voters().contains(node.getServerId())
         && node.getLastCommittedIndex() >= last.getIndex()
-        && IdentityCheck.findDescriptor(request).filter(leader -> leader.getLossReportTerm() == 0).isPresent()) {
+        && IdentityCheck.findDescriptor(request)
+            .filter(leader -> leader.getLossReportTerm() == 0)
+            .isPresent()) {
       stopMember(last.getTerm(), last.getIndex());
     }
   }

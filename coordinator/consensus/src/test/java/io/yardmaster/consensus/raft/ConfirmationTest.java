@@ -1,11 +1,11 @@
 package io.yardmaster.consensus.raft;
 
-import io.yardmaster.consensus.MemberRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.yardmaster.common.Epochs;
 import io.yardmaster.consensus.JournalStatus;
+import io.yardmaster.consensus.MemberRole;
 import io.yardmaster.consensus.PendingConfirmation;
 import java.io.File;
 import java.io.IOException;
@@ -182,8 +182,13 @@ class ConfirmationTest extends JournalFixture {
     voter.disableConfirmation();
     voter.rebootMachine();
     voter.start();
-    PendingConfirmation confirmation = waitForUnconfirmedLeader().getJournal().findPendingConfirmation().orElseThrow();
-    waitUntil("the observer has caught up", () -> observer.getJournal().getStatus().appliedIndex() == voter.getJournal().getStatus().appliedIndex());
+    PendingConfirmation confirmation =
+        waitForUnconfirmedLeader().getJournal().findPendingConfirmation().orElseThrow();
+    waitUntil(
+        "the observer has caught up",
+        () ->
+            observer.getJournal().getStatus().appliedIndex()
+                == voter.getJournal().getStatus().appliedIndex());
     confirmation.reportLoss("version=7");
     assertNoLeaderIsElected();
 
