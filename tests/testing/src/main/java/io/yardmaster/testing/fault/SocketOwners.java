@@ -44,8 +44,9 @@ final class SocketOwners {
    */
   synchronized Optional<Member> findPeer(Socket socket, long acceptNanos) {
     if (scanStartNanos - acceptNanos <= 0) {
-      scanStartNanos = System.nanoTime();
+      long startNanos = System.nanoTime();
       ownersByPorts = scanSockets();
+      scanStartNanos = startNanos;
     }
     return Optional.ofNullable(
         ownersByPorts.get(new PortPair(socket.getPort(), socket.getLocalPort())));
