@@ -100,7 +100,9 @@ class ManifestRoundTripTest {
           "PartitionWrite.row_count",
           "PartitionEntry.retained_predicates",
           "PartitionWrite.predicate_heap_bytes",
-          "TransactionStatus.lost_rows_discarded");
+          "TransactionStatus.lost_rows_discarded",
+          // Lost: a recovery ends the rebuild of the replicas that follows such a decision.
+          "ClusterState.outdated_replicas");
 
   private final Set<String> comparedFields = new HashSet<>();
 
