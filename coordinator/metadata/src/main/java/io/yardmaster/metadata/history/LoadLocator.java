@@ -10,6 +10,7 @@ import io.yardmaster.metadata.proto.TableLineage;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,11 +34,17 @@ import java.util.stream.Stream;
  * <p>An instance caches what it reads, for one scan of labels on one thread.
  */
 public final class LoadLocator {
+  /** Each replacement can recycle a table, and a page of exported labels must fit one message. */
+  private static final int MAX_RECYCLED_SUCCESSORS = 8;
+
   private final History history;
   private final Catalog catalog;
   private final Map<Long, NavigableMap<Long, TableLineage>> lineagesByTableId = new HashMap<>();
   private final Supplier<Map<Long, List<Table>>> tablesByLineageId =
-      Suppliers.memoize(this::indexSuccessors);
+      Suppliers.memoize(() -> indexSuccessors(/* isRecycled= */ false, Table::id));
+  private final Supplier<Map<Long, List<Table>>> recycledTablesByLineageId =
+      Suppliers.memoize(
+          () -> indexSuccessors(/* isRecycled= */ true, table -> table.events().getReplaceIndex()));
 
   /** A lineage that has had a load since {@code journalIndex}. */
   private record Membership(long lineageId, long journalIndex) {}
@@ -81,29 +89,38 @@ public final class LoadLocator {
     return findTable(tableId, getLoadIndex(label))
         .or(() -> findReplacedTable(label.getReplacedTableIdsList()))
         .map(Table::id)
-        .orElse(tableId);
+        .orElseGet(
+            () ->
+                catalog.tables().containsKey(tableId)
+                    ? tableId
+                    : listOtherTableIds(label, tableId).stream().findFirst().orElse(tableId));
   }
 
   /**
    * Returns the tables besides {@code exportedTableId} that may have the rows of {@code label}: the
-   * current table of each of its lineages, and the table that received the load.
+   * live and recycled tables that joined one of its lineages after the load, and the table that
+   * received the load.
    */
   List<Long> listOtherTableIds(LabelStatus label, long exportedTableId) {
     Set<Long> tableIds = new LinkedHashSet<>();
+    long loadIndex = getLoadIndex(label);
     for (long loadedId :
         Iterables.concat(List.of(label.getTableId()), label.getReplacedTableIdsList())) {
-      for (Membership membership : listMemberships(loadedId, getLoadIndex(label))) {
-        getSuccessors(membership.lineageId()).forEach(table -> tableIds.add(table.id()));
+      for (Membership membership : listMemberships(loadedId, loadIndex)) {
+        Stream.concat(
+                getSuccessors(membership.lineageId()).stream(),
+                streamRecycledSuccessors(membership.lineageId()))
+            .filter(table -> table.events().getReplaceIndex() > loadIndex)
+            .forEach(table -> tableIds.add(table.id()));
       }
       tableIds.add(loadedId);
     }
+    Supplier<TransactionStatus> load =
+        Suppliers.memoize(() -> history.getTransaction(label.getTxnId()));
     return tableIds.stream()
         .filter(id -> id != exportedTableId)
         .flatMap(id -> Stream.ofNullable(catalog.tables().get(id)))
-        .filter(
-            table ->
-                getPresence(history.getTransaction(label.getTxnId()), table)
-                    != LoadPresence.REMOVED)
+        .filter(table -> getPresence(load.get(), table) != LoadPresence.REMOVED)
         .map(Table::id)
         .toList();
   }
@@ -256,15 +273,24 @@ public final class LoadLocator {
     return ownTable;
   }
 
+  /** Returns the recycled tables that joined the lineage last, the latest first. */
+  private Stream<Table> streamRecycledSuccessors(long lineageId) {
+    return recycledTablesByLineageId.get().getOrDefault(lineageId, List.of()).reversed().stream()
+        .limit(MAX_RECYCLED_SUCCESSORS);
+  }
+
   private List<Table> getSuccessors(long lineageId) {
     return tablesByLineageId.get().getOrDefault(lineageId, List.of());
   }
 
-  private Map<Long, List<Table>> indexSuccessors() {
+  private Map<Long, List<Table>> indexSuccessors(
+      boolean isRecycled, ToLongFunction<Table> sortKey) {
     return catalog.tables().values().stream()
         .filter(
             table ->
-                table.events().getReplaceIndex() > 0 && catalog.findTable(table.id()).isPresent())
+                table.events().getReplaceIndex() > 0
+                    && catalog.findTable(table.id()).isEmpty() == isRecycled)
+        .sorted(Comparator.comparingLong(sortKey))
         .collect(Collectors.groupingBy(table -> getLineageId(table.id(), Long.MAX_VALUE)));
   }
 

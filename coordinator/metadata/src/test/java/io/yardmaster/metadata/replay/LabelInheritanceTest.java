@@ -14,6 +14,7 @@ import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,10 +40,7 @@ class LabelInheritanceTest extends ReplayTestBase {
 
     raiseFeatureLevel(3);
     for (String name : List.of("first", "second", "archive")) {
-      execute(
-          Command.newBuilder()
-              .setDropTable(
-                  Command.DropTable.newBuilder().setTableId(getTable(name).id()).setForce(true)));
+      dropTable(name, /* force= */ true);
     }
     execute(
         Command.newBuilder()
@@ -222,10 +220,7 @@ class LabelInheritanceTest extends ReplayTestBase {
     swapTables("events", "second");
     loadTable("events");
     for (String name : List.of("events", "first", "second")) {
-      execute(
-          Command.newBuilder()
-              .setDropTable(
-                  Command.DropTable.newBuilder().setTableId(getTable(name).id()).setForce(true)));
+      dropTable(name, /* force= */ true);
     }
     execute(
         Command.newBuilder()
@@ -304,6 +299,76 @@ class LabelInheritanceTest extends ReplayTestBase {
             isReplacedAgain
                 ? List.of(getTable("events").id(), load.getTableId())
                 : List.of(getTable("events").id()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsLabelForRecycledSuccessor(boolean isLoadedTablePurged) {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    rebuildTable("staging");
+    long successorId = getTable("events").id();
+    dropTable("events", /* force= */ false);
+    if (isLoadedTablePurged) {
+      dropTable("staging", /* force= */ true);
+    }
+
+    assertThat(listExportedTableIds())
+        .isEqualTo(
+            isLoadedTablePurged ? List.of(successorId) : List.of(load.getTableId(), successorId));
+  }
+
+  @Test
+  void exportsNoLabelForTableReplacedBeforeLoad() {
+    raiseFeatureLevel(3);
+    rebuildTable("first");
+    replaceAndRecycleTable();
+    TransactionStatus load = loadTable("events");
+    assertThat(listExportedTableIds()).containsExactly(load.getTableId());
+
+    dropTable("events", /* force= */ true);
+
+    assertThat(listExportedTableIds()).containsExactly(load.getTableId());
+  }
+
+  @Test
+  void exportsBoundedNumberOfRecycledSuccessors() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    for (int i = 0; i < 20; i++) {
+      replaceAndRecycleTable();
+    }
+    long previousId = getTable("events").id();
+    replaceAndRecycleTable();
+
+    assertThat(listExportedTableIds())
+        .hasSize(10)
+        .startsWith(getTable("events").id(), previousId)
+        .endsWith(load.getTableId());
+  }
+
+  private void replaceAndRecycleTable() {
+    createTable("second");
+    execute(
+        Command.newBuilder()
+            .setSwapTables(
+                Command.SwapTables.newBuilder()
+                    .setTableId(getTable("events").id())
+                    .setOtherTableId(getTable("second").id())
+                    .setDropTable(true)));
+  }
+
+  private List<Long> listExportedTableIds() {
+    ExportedLabel label = getHistory(image).streamLabelsAfter(databaseId, "").toList().getFirst();
+    return Stream.concat(Stream.of(label.getTableId()), label.getReplacedTableIdsList().stream())
+        .toList();
+  }
+
+  private void dropTable(String name, boolean force) {
+    execute(
+        Command.newBuilder()
+            .setDropTable(
+                Command.DropTable.newBuilder().setTableId(getTable(name).id()).setForce(force)));
   }
 
   private void recoverPartition(String name) {
