@@ -72,6 +72,7 @@ final class ActiveMaster {
         new CommandExecutor(
             term,
             nodes,
+            coordinators,
             placer,
             new ReplicaCreator(term, repairs, nodeCommands),
             new PrecommitBackupCleaner(term, nodeCommands),

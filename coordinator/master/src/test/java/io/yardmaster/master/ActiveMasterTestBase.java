@@ -74,8 +74,12 @@ abstract class ActiveMasterTestBase {
 
   /** Discards the master's soft state, as a failover does. */
   void restartMaster() {
+    restartMaster(Duration.ofSeconds(2));
+  }
+
+  void restartMaster(Duration uptime) {
     master = new ActiveMaster(term);
-    loop.runFor(Duration.ofSeconds(2));
+    loop.runFor(uptime);
   }
 
   CompletableFuture<AdminReply> sendAdminRequest(AdminRequest.Builder request) {

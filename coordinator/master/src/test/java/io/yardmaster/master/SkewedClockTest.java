@@ -46,8 +46,7 @@ class SkewedClockTest extends ActiveMasterTestBase {
         stub.meterRegistry());
   }
 
-  @Test
-  void followsClocksOfMajority() {
+  private Command.Builder defineDynamicTable() {
     Command.Builder command = defineTable("daily");
     TableDefinition.Builder table =
         command
@@ -61,7 +60,25 @@ class SkewedClockTest extends ActiveMasterTestBase {
             .putProperties("dynamic_partition.prefix", "p");
     table.addColumnsBuilder().getColumnBuilder().getTypeBuilder().setKind(TypeKind.DATETIME);
     table.getPartitioningBuilder().setKind(Partitioning.Kind.RANGE).addColumnIds(0);
-    executeCommand(command);
+    return command;
+  }
+
+  @Test
+  void createsInitialPartitionsByClocksOfMajority() {
+    restartMaster(Duration.ZERO);
+    var reply = sendCommand(defineDynamicTable());
+    loop.runFor(Duration.ofMillis(1200));
+    reportClock("b:1", Duration.ofHours(5));
+    reportClock("c:1", Duration.ofHours(5));
+    loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(reply).isCompleted();
+    assertThat(listPartitionNames()).containsExactly("p1970010105");
+  }
+
+  @Test
+  void followsClocksOfMajority() {
+    executeCommand(defineDynamicTable());
 
     reportClock("b:1", Duration.ofHours(-2));
     reportClock("c:1", Duration.ofHours(-2));

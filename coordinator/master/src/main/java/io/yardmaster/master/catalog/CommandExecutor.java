@@ -5,6 +5,7 @@ import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.master.member.CoordinatorMonitor;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.placement.ReplicaPlacer;
 import io.yardmaster.master.term.MasterSettings;
@@ -40,6 +41,7 @@ public final class CommandExecutor {
 
   private final Term term;
   private final NodeMonitor nodes;
+  private final CoordinatorMonitor coordinators;
   private final ReplicaPlacer placer;
   private final ReplicaCreator replicaCreator;
   private final PrecommitBackupCleaner backupCleaner;
@@ -49,12 +51,14 @@ public final class CommandExecutor {
   public CommandExecutor(
       Term term,
       NodeMonitor nodes,
+      CoordinatorMonitor coordinators,
       ReplicaPlacer placer,
       ReplicaCreator replicaCreator,
       PrecommitBackupCleaner backupCleaner,
       TransactionManager transactions) {
     this.term = term;
     this.nodes = nodes;
+    this.coordinators = coordinators;
     this.placer = placer;
     this.replicaCreator = replicaCreator;
     this.backupCleaner = backupCleaner;
@@ -77,9 +81,7 @@ public final class CommandExecutor {
 
   public void executeCommand(CommandRecord request, Consumer<Outcome> callback) {
     Command command = request.getCommand();
-    if ((command.hasCreateTable() || command.hasAddPartitions() || command.hasTruncate())
-        && nodes.hasUndecidedNodes()) {
-      // Just after a failover, placement would use only the nodes that were first to answer.
+    if (awaitsHeartbeats(command)) {
       term.schedule(HEARTBEAT_POLL_INTERVAL, () -> executeCommand(request, callback));
       return;
     }
@@ -92,6 +94,17 @@ public final class CommandExecutor {
                   onReplayed.run();
                   callback.accept(outcome);
                 }));
+  }
+
+  /**
+   * Just after a failover, placement would use only the nodes that were first to answer, and
+   * dynamic partitions only the master's clock.
+   */
+  private boolean awaitsHeartbeats(Command command) {
+    return ((command.hasCreateTable() || command.hasAddPartitions() || command.hasTruncate())
+            && nodes.hasUndecidedNodes())
+        || (DynamicPartitioning.hasProperties(command.getCreateTable().getDefinition())
+            && coordinators.isMajorityTimePending());
   }
 
   private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
@@ -187,7 +200,10 @@ public final class CommandExecutor {
   }
 
   private List<PartitionDefinition> listDynamicPartitions(Command.CreateTable create) {
-    Instant now = Instant.ofEpochMilli(term.currentTimeMillis());
+    Instant now =
+        coordinators
+            .findMajorityTime()
+            .orElseGet(() -> Instant.ofEpochMilli(term.currentTimeMillis()));
     return parseDynamicPartitioning(create.getDefinition())
         .map(rule -> rule.listInitialPartitions(create.getPartitionsList(), now))
         .orElse(List.of());

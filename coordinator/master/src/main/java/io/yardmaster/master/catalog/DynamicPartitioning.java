@@ -81,6 +81,10 @@ public record DynamicPartitioning(
           "storage_medium",
           "storage_policy");
 
+  static boolean hasProperties(TableDefinition table) {
+    return new PropertyReader(table.getPropertiesMap(), PROPERTY_PREFIX).hasAny();
+  }
+
   /** Throws {@code INVALID_ARGUMENT} if the table has invalid properties. */
   public static void validate(TableDefinition table) {
     parse(table, ZoneOffset.UTC);

@@ -118,6 +118,11 @@ public final class CoordinatorMonitor {
         .findFirst();
   }
 
+  /** Returns whether the term is so new that a majority of the voters may yet report their time. */
+  public boolean isMajorityTimePending() {
+    return !term.hasElapsed(LIVENESS_TIMEOUT, startNanos) && findMajorityTime().isEmpty();
+  }
+
   private Optional<Instant> estimateClock(String address) {
     Instant ownTime = Instant.ofEpochMilli(term.currentTimeMillis());
     if (address.equals(ownAddress)) {
