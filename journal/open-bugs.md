@@ -25,7 +25,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
 | [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | None recorded. | none |
 | [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | none |
-| [OPERATOR-32](bugs/operator-32.md) | A swapped table that is in the recycle bin during the export loses inherited labels. | None recorded. | none |
+| [OPERATOR-32](bugs/operator-32.md) | Of the replaced copies of a table in the recycle bin, only the last 8 keep inherited labels in an export. | All of them would need a new manifest format. | none |
 | [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | none |
 | [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | none |
 | [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | None recorded. | none |
@@ -39,7 +39,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CLIENTS-27](bugs/clients-27.md) | An unquoted final CR is read as part of the line end. | No fix is possible: the bytes are equal. | `storesUnquotedFinalCarriageReturn` |
 | [CLIENTS-3](bugs/clients-3.md) | Question marks that a client substitutes in a header are accepted. | They look like intended ones. | none |
 | [CLIENTS-35](bugs/clients-35.md) | A delete marker that only a skipped header line names is ignored. | That line names no fields. | none |
-| [WRITES-27](bugs/writes-27.md) | A renamed JSON key with several readers loses its JSON type. | No fix tried. | `keepsJsonTypeOfKeyWithSeveralReaders` |
 | [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | none |
 | [RC3](bugs/rc3.md) | A partial update whose keys exceed its memory conflicts with loads of other keys. | A check against deltas was built and removed. | `commitsLargePartialUpdateBesideLoadOfOtherKey` |
 | [RC4](bugs/rc4.md) | So does an UPDATE or DELETE that reads the changed partitions for over 2 s. | As for RC3. | `updatesSlowPartitionBesideLoadsOfOtherKeys` |

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
-import io.yardmaster.ingest.format.InputFields.Target;
 import io.yardmaster.ingest.format.JsonPath.Index;
 import io.yardmaster.ingest.format.JsonPath.Member;
 import io.yardmaster.ingest.format.JsonPath.Step;
@@ -157,21 +156,12 @@ final class JsonFieldExtractor {
             "column %s has a value with an unpaired surrogate"
                 .formatted(fields.names().get(fieldIndex));
       }
-      row.setValue(
+      row.setJsonValue(
           fieldIndex,
-          text == null ? null : Text.of(spellValue(token, text, fields.targets().get(fieldIndex))));
+          text == null ? null : new JsonValue(token, text),
+          fields.targets().get(fieldIndex));
     }
     checkLength(row.getLength());
-  }
-
-  /** As in Doris, a boolean is 1 or 0, which every numeric column and expression can read. */
-  private static String spellValue(JsonToken token, String text, Target target) {
-    if (token.isBoolean() && target == Target.OTHER) {
-      return token == JsonToken.VALUE_TRUE ? "1" : "0";
-    }
-    return token == JsonToken.VALUE_STRING && target == Target.JSON_COLUMN
-        ? JsonText.convertString(text)
-        : text;
   }
 
   private void visitChildren(JsonParser parser, TrieNode node) throws IOException {

@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.format;
 
+import io.yardmaster.ingest.format.InputFields.Target;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ public final class TextRow {
   public static final int MAX_BYTES = 4 << 20;
 
   private @Nullable Text[] values;
+  private @Nullable JsonValue[] jsonValues;
   private boolean[] present;
   private int presentCount;
   private int length;
@@ -17,12 +19,19 @@ public final class TextRow {
 
   TextRow(int fieldCount) {
     values = new Text[fieldCount];
+    jsonValues = new JsonValue[fieldCount];
     present = new boolean[fieldCount];
   }
 
   /** Returns null for a field that is NULL or missing. */
   public @Nullable Text getValue(int fieldIndex) {
     return values[fieldIndex];
+  }
+
+  /** Like {@link #getValue}, for another {@code target} than the field's own. */
+  public @Nullable Text formatValue(int fieldIndex, Target target) {
+    JsonValue value = jsonValues[fieldIndex];
+    return value == null ? values[fieldIndex] : value.formatText(target);
   }
 
   public boolean isPresent(int fieldIndex) {
@@ -54,6 +63,7 @@ public final class TextRow {
 
   void growTo(int fieldCount) {
     values = Arrays.copyOf(values, fieldCount);
+    jsonValues = Arrays.copyOf(jsonValues, fieldCount);
     present = Arrays.copyOf(present, fieldCount);
   }
 
@@ -68,8 +78,14 @@ public final class TextRow {
     length += value == null ? 0 : value.getLength();
   }
 
+  void setJsonValue(int fieldIndex, @Nullable JsonValue value, Target target) {
+    jsonValues[fieldIndex] = value;
+    setValue(fieldIndex, value == null ? null : value.formatText(target));
+  }
+
   void clear() {
     Arrays.fill(values, null);
+    Arrays.fill(jsonValues, null);
     Arrays.fill(present, false);
     presentCount = 0;
     unreadDeleteMarker = null;

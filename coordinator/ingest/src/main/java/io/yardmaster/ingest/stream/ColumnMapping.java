@@ -11,6 +11,7 @@ import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.format.InputFields;
 import io.yardmaster.ingest.format.InputFields.Target;
+import io.yardmaster.ingest.format.InputFormat;
 import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.row.RowConverter;
 import io.yardmaster.ingest.row.RowSelection;
@@ -47,10 +48,17 @@ import org.jspecify.annotations.Nullable;
 final class ColumnMapping {
   private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'");
 
+  /**
+   * A JSON field that the column at {@code columnIndex} of {@link #getColumns} copies, and whose
+   * text for that column's {@code target} can differ from the text that its other readers get.
+   */
+  record FieldVariant(int fieldIndex, Target target, int columnIndex) {}
+
   private final Table table;
   private final StreamLoadOptions options;
   private final ExpressionBinder binder;
   private final InputFields fields;
+  private final List<FieldVariant> fieldVariants;
   private final List<Field> slots = new ArrayList<>();
   private final Map<String, Integer> slotsByName = new LinkedHashMap<>();
   private final List<HeaderExpression> derivedFields = new ArrayList<>();
@@ -136,6 +144,7 @@ final class ColumnMapping {
     findIgnoredMarkers();
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
     fields = describeFields(fieldNames);
+    fieldVariants = options.format() instanceof InputFormat.Json ? findFieldVariants() : List.of();
     checkUnusedFields();
     checkOmittedColumns();
   }
@@ -167,6 +176,10 @@ final class ColumnMapping {
 
   InputFields getFields() {
     return fields;
+  }
+
+  List<FieldVariant> getFieldVariants() {
+    return fieldVariants;
   }
 
   /** Returns the table columns that the load supplies. */
@@ -202,6 +215,7 @@ final class ColumnMapping {
   /**
    * Adds rows of input fields to {@code load}. Returns how many the header where removed.
    *
+   * @param fieldRows a column for each field, followed by one for each {@link FieldVariant}
    * @param unsequencedRows the rows that lack a field for which {@link #isSequenceSource} holds
    * @param unreadMarkersByRow the keys that mark rows as deleted and are no fields
    * @param storedRowListener receives the index of each row that the load stores, ascending
@@ -213,16 +227,21 @@ final class ColumnMapping {
       RowSelection selection,
       IntConsumer storedRowListener,
       Load load) {
-    Vector[] values = new Vector[fieldRows.getColumnCount() + derivedFields.size()];
+    Vector[] values = new Vector[fieldCount + derivedFields.size()];
     Batch slotRows = Batch.createLazy(fieldRows.getRowCount(), values.length, slot -> values[slot]);
     for (int slot = 0; slot < values.length; slot++) {
-      int derivedIndex = slot - fieldRows.getColumnCount();
+      int derivedIndex = slot - fieldCount;
       values[slot] =
           derivedIndex < 0
               ? fieldRows.getColumn(slot)
               : derivedFields.get(derivedIndex).evaluateRows(slotRows, selection);
     }
-    Batch converted = load.convertRows(slotRows.selectColumns(columnSlots), selection);
+    Vector[] columnValues = columnSlots.stream().map(slot -> values[slot]).toArray(Vector[]::new);
+    for (int index = 0; index < fieldVariants.size(); index++) {
+      columnValues[fieldVariants.get(index).columnIndex()] =
+          fieldRows.getColumn(fieldCount + index);
+    }
+    Batch converted = load.convertRows(Batch.of(fieldRows.getRowCount(), columnValues), selection);
     int unselectedCount = 0;
     if (whereCondition != null) {
       Vector matches = whereCondition.evaluateRows(slotRows.appendColumns(converted), selection);
@@ -272,8 +291,8 @@ final class ColumnMapping {
   }
 
   private InputFields describeFields(FieldNames fieldNames) {
-    // A field has one spelling, so it gets that of the columns that copy it only if all readers
-    // agree.
+    // A field gets the target of the columns that copy it if all readers agree. Otherwise those
+    // columns need a FieldVariant.
     Map<Integer, Target> targetsBySlot = new HashMap<>();
     for (int index = 0; index < columns.size(); index++) {
       targetsBySlot.merge(
@@ -295,6 +314,22 @@ final class ColumnMapping {
               .orElse(targetsBySlot.getOrDefault(slot, Target.OTHER)));
     }
     return new InputFields(fieldNames.names(), fieldNames.explicit(), targets);
+  }
+
+  /** The field of a JSON column is a document, which other columns copy unchanged. */
+  private List<FieldVariant> findFieldVariants() {
+    List<FieldVariant> variants = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      int slot = findCopiedSlot(columnSlots.get(index));
+      Target target = getTarget(columns.get(index));
+      if (slot < fieldCount && target != Target.OTHER) {
+        Target fieldTarget = fields.targets().get(slot);
+        if (fieldTarget != target && fieldTarget != Target.JSON_COLUMN) {
+          variants.add(new FieldVariant(slot, target, index));
+        }
+      }
+    }
+    return variants;
   }
 
   private static Target getTarget(ColumnDefinition column) {

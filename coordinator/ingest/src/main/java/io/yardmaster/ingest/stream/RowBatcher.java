@@ -21,6 +21,7 @@ import io.yardmaster.protocol.DataType;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,6 +48,7 @@ final class RowBatcher implements RowConsumer {
   private final boolean mayHaveTrailingMarker;
 
   private final Map<Integer, Optional<Text>> defaultsByField = new HashMap<>();
+  private final List<@Nullable Text> variantValues = new ArrayList<>();
   private final LongArrayList lineNumbers = new LongArrayList();
 
   /** For each row of the batch, its index among all accepted and rejected rows. */
@@ -56,7 +58,6 @@ final class RowBatcher implements RowConsumer {
   private final Int2LongMap absorbedLineCountsByRow = new Int2LongOpenHashMap(0);
   private final Map<Integer, String> unreadDeleteMarkersByRow = new HashMap<>();
   private ColumnMapping mapping;
-  private List<DataType> fieldTypes;
   private BatchBuilder batch;
   private long batchBytes;
   private long inputRowCount;
@@ -77,8 +78,7 @@ final class RowBatcher implements RowConsumer {
     maxBatchRowCount = load.getMaxBatchRowCount();
     mayHaveTrailingMarker =
         options.format() instanceof InputFormat.Json json && !json.root().steps().isEmpty();
-    fieldTypes = Collections.nCopies(mapping.getFields().names().size(), Types.STRING);
-    batch = new BatchBuilder(fieldTypes);
+    batch = new BatchBuilder(getBatchTypes());
   }
 
   @Override
@@ -96,7 +96,6 @@ final class RowBatcher implements RowConsumer {
       flushRows();
       mapping = mapping.withColumn(column);
       load.addColumn(mapping.getTable(), column);
-      fieldTypes = Collections.nCopies(fieldTypes.size() + 1, Types.STRING);
       startBatch();
     }
     return Optional.of(
@@ -109,33 +108,30 @@ final class RowBatcher implements RowConsumer {
   @Override
   public void acceptRow(long lineNumber, TextRow row) {
     flushFullBatch();
-    for (int field = 0;
-        row.getLength() > Types.MAX_STRING_BYTES && field < fieldTypes.size();
-        field++) {
-      Text value = row.getValue(field);
-      if (value != null && value.getLength() > Types.MAX_STRING_BYTES) {
-        String reason =
-            "column %s has a value of over %d bytes"
-                .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES);
-        MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), reason);
-        rejectRow(lineNumber, reason, value.toString());
+    int fieldCount = getFieldCount();
+    for (int field = 0; row.getLength() > Types.MAX_STRING_BYTES && field < fieldCount; field++) {
+      if (rejectOversizedValue(lineNumber, row, field, row.getValue(field))) {
         return;
       }
     }
-    for (int field = 0; field < fieldTypes.size(); field++) {
+    variantValues.clear();
+    for (ColumnMapping.FieldVariant variant : mapping.getFieldVariants()) {
+      int field = variant.fieldIndex();
       Text value =
-          row.isPresent(field)
-              ? row.getValue(field)
-              : defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
+          row.isPresent(field) ? row.formatValue(field, variant.target()) : getDefault(field);
+      if (rejectOversizedValue(lineNumber, row, field, value)) {
+        return;
+      }
+      variantValues.add(value);
+    }
+    for (int field = 0; field < fieldCount; field++) {
       if (!row.isPresent(field) && mapping.isSequenceSource(field)) {
         unsequencedRows.set(batch.getRowCount());
       }
-      if (value == null) {
-        batch.getColumn(field).appendNull();
-      } else {
-        value.appendTo(batch.getColumn(field));
-      }
-      batchBytes += Long.BYTES + (value == null ? 0 : value.getLength());
+      appendValue(field, row.isPresent(field) ? row.getValue(field) : getDefault(field));
+    }
+    for (int index = 0; index < variantValues.size(); index++) {
+      appendValue(fieldCount + index, variantValues.get(index));
     }
     if (row.getAbsorbedLineCount() > 0) {
       absorbedLineCountsByRow.put(batch.getRowCount(), row.getAbsorbedLineCount());
@@ -180,6 +176,37 @@ final class RowBatcher implements RowConsumer {
     return mapping.treatsMarkerAsData(fieldIndex);
   }
 
+  /** Rejects the row and returns true if {@code value} exceeds the size limit of a string. */
+  private boolean rejectOversizedValue(
+      long lineNumber, TextRow row, int field, @Nullable Text value) {
+    if (value == null || value.getLength() <= Types.MAX_STRING_BYTES) {
+      return false;
+    }
+    String reason =
+        "column %s has a value of over %d bytes"
+            .formatted(mapping.getFields().names().get(field), Types.MAX_STRING_BYTES);
+    MultilineRecords.requireSingleRow(lineNumber, row.getAbsorbedLineCount(), reason);
+    rejectRow(lineNumber, reason, value.toString());
+    return true;
+  }
+
+  private int getFieldCount() {
+    return mapping.getFields().names().size();
+  }
+
+  private List<DataType> getBatchTypes() {
+    return Collections.nCopies(getFieldCount() + mapping.getFieldVariants().size(), Types.STRING);
+  }
+
+  private void appendValue(int columnIndex, @Nullable Text value) {
+    if (value == null) {
+      batch.getColumn(columnIndex).appendNull();
+    } else {
+      value.appendTo(batch.getColumn(columnIndex));
+    }
+    batchBytes += Long.BYTES + (value == null ? 0 : value.getLength());
+  }
+
   private void flushFullBatch() {
     if (batch.getRowCount() == maxBatchRowCount || batchBytes >= MAX_BATCH_BYTES) {
       flushRows();
@@ -189,7 +216,7 @@ final class RowBatcher implements RowConsumer {
   }
 
   private void startBatch() {
-    batch = new BatchBuilder(fieldTypes, lineNumbers.size());
+    batch = new BatchBuilder(getBatchTypes(), lineNumbers.size());
     batchBytes = 0;
     lineNumbers.clear();
     inputRowIndexes.clear();
@@ -253,6 +280,10 @@ final class RowBatcher implements RowConsumer {
     report.recordRejection(lineNumber, reason, rowText);
   }
 
+  private @Nullable Text getDefault(int field) {
+    return defaultsByField.computeIfAbsent(field, this::findDefault).orElse(null);
+  }
+
   private Optional<Text> findDefault(int field) {
     return mapping
         .findDefaultSource(field)
@@ -264,8 +295,8 @@ final class RowBatcher implements RowConsumer {
         .map(Text::of);
   }
 
-  private static String describeRow(Batch rows, int row) {
-    return IntStream.range(0, rows.getColumnCount())
+  private String describeRow(Batch rows, int row) {
+    return IntStream.range(0, getFieldCount())
         .mapToObj(field -> Objects.toString(rows.getColumn(field).getText(row), "\\N"))
         .collect(Collectors.joining(", ", "[", "]"));
   }

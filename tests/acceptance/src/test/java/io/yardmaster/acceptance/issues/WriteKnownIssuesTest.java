@@ -96,19 +96,6 @@ class WriteKnownIssuesTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "WRITES-27: a renamed JSON key loses its JSON type if an expression reads it too",
-      withExceptions = KnownIssueError.class)
-  void keepsJsonTypeOfKeyWithSeveralReaders() {
-    IssueDatabase database =
-        IssueDatabase.create("CREATE TABLE codes (k INT, code JSON)" + ONE_BUCKET);
-    database.loadRows("codes", "{\"x\":\"12\"}", "format:json", "columns:x,k=x+1,code=x");
-    List<String> rows = database.executeSql("SELECT code FROM codes");
-
-    assertCorrectBehavior(() -> assertThat(rows).containsExactly("\"12\""));
-  }
-
   private static TestCluster startCluster(String settingName, String value) {
     return TestCluster.builder()
         .setCoordinatorCount(1)
