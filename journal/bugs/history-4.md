@@ -12,4 +12,5 @@
   `RepairProgressTest.loadsBesideFollowerWithoutRouteToNodes`.
 - **Remains.** The alert needs feature level 2.
 
-See [follower-minority-links](follower-minority-links.md) for a coordinator that misses fewer than half of the nodes.
+See [follower-minority-links](follower-minority-links.md) for a coordinator that misses fewer than half of the nodes,
+and [CORE-21](core-21.md) for a fault that affects all coordinators.

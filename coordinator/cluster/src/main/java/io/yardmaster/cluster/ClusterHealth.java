@@ -28,8 +28,8 @@ public interface ClusterHealth {
   }
 
   /**
-   * Returns whether {@link #getUnreachableNodes} has most of the live nodes, or leaves a tablet
-   * without a majority while another coordinator reaches all nodes.
+   * Returns whether another coordinator reaches all live nodes, while {@link #getUnreachableNodes}
+   * has most of them or leaves a tablet without a majority.
    */
   default boolean isIsolatedFromNodes() {
     return false;

@@ -182,10 +182,10 @@ final class NodeReachability {
     unreachableAddresses =
         nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList();
     isolated =
-        nodeIds.size() * 2 > liveNodeCount
-            || (isLasting
-                && hasFullyConnectedPeer()
-                && image.partitions().values().stream()
+        isLasting
+            && hasFullyConnectedPeer()
+            && (nodeIds.size() * 2 > liveNodeCount
+                || image.partitions().values().stream()
                     .anyMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
   }
 

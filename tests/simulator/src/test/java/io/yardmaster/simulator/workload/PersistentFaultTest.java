@@ -85,20 +85,7 @@ class PersistentFaultTest extends ScriptedFixture {
     voters.forEach(node -> limitMessageSize(node, affected));
     Replica replica = getTablet().getVoters().getFirst();
 
-    CompletableFuture<Reply> read =
-        affected
-            .getServices()
-            .context()
-            .storageClient()
-            .call(
-                getHost(replica).getAddress(),
-                TrafficClass.QUERY,
-                cluster
-                    .getCommittedImage()
-                    .newRequest(replica.nodeId())
-                    .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
-                    .build(),
-                Duration.ofSeconds(15));
+    CompletableFuture<Reply> read = requestLargeReply(affected, replica);
     scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(read).isCompletedExceptionally();
@@ -142,6 +129,29 @@ class PersistentFaultTest extends ScriptedFixture {
 
     assertThat(getRepairStatus().getAlertsList()).hasSameSizeAs(cluster.getCoordinators());
     assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorsStayReadyIfAllMissMostNodes(boolean losesReplies) {
+    createTable(3, /* bucketCount= */ 128);
+    for (CoordinatorHost coordinator : cluster.getCoordinators()) {
+      for (Replica replica : getTablet().getVoters().subList(0, 2)) {
+        if (losesReplies) {
+          limitMessageSize(getHost(replica), coordinator);
+          var _ = requestLargeReply(coordinator, replica);
+        } else {
+          limitMessageSize(coordinator, getHost(replica));
+        }
+      }
+    }
+
+    for (int second = 0; second < 30; second++) {
+      scheduler.runFor(Duration.ofSeconds(1));
+      assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
+    }
+
+    assertThat(getRepairStatus().getAlertsList()).hasSameSizeAs(cluster.getCoordinators());
   }
 
   @Test
@@ -546,6 +556,22 @@ class PersistentFaultTest extends ScriptedFixture {
     getResult(getServices().context().master().commitPrecommitted(txnId, STEP));
     assertThat(getPartition().committedVersion()).isGreaterThan(getPartition().visibleVersion());
     return txnId;
+  }
+
+  private CompletableFuture<Reply> requestLargeReply(CoordinatorHost coordinator, Replica replica) {
+    return coordinator
+            .getServices()
+            .context()
+            .storageClient()
+            .call(
+                getHost(replica).getAddress(),
+                TrafficClass.QUERY,
+                cluster
+                    .getCommittedImage()
+                    .newRequest(replica.nodeId())
+                    .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
+                    .build(),
+                Duration.ofSeconds(15));
   }
 
   private static boolean isIsolated(CoordinatorHost coordinator) {
