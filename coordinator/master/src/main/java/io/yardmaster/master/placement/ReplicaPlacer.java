@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
@@ -240,8 +241,13 @@ public final class ReplicaPlacer {
   }
 
   /** Returns whether rebalancing may move a replica, and remembers a refusal for lack of space. */
-  public boolean admitMove(long sourceNodeId, long destinationNodeId, long sizeBytes) {
-    double limitPercent = getUsageLimitPercent(listCandidates(true));
+  public boolean admitMove(
+      Tablet tablet, long sourceNodeId, long destinationNodeId, long sizeBytes) {
+    double limitPercent =
+        getUsageLimitPercent(
+            listCandidates(true).stream()
+                .filter(node -> !tablet.hasReplicaOn(node.getId()))
+                .toList());
     double percent = getUsagePercent(sourceNodeId) > limitPercent ? limitPercent : getFillPercent();
     if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)) {
       headroom.recordRefusal(destinationNodeId, sizeBytes);
@@ -327,6 +333,18 @@ public final class ReplicaPlacer {
    */
   public List<StorageNode> listMoveDestinations() {
     return filterByUsageLimit(listCandidates(true));
+  }
+
+  /** Returns, by id of each node that may get replicas, the lowest usage limit that it meets. */
+  public Map<Long, Double> getUsageLimitPercents() {
+    return listCandidates(true).stream()
+        .collect(Collectors.toMap(StorageNode::getId, this::getUsageLimitPercentOfNode));
+  }
+
+  /** Returns 100 for a node above the highest limit. */
+  private double getUsageLimitPercentOfNode(StorageNode node) {
+    double limitPercent = getUsageLimitPercent(List.of(node));
+    return getUsagePercent(node.getId()) <= limitPercent ? limitPercent : 100;
   }
 
   public boolean isAboveWatermark(long nodeId) {

@@ -76,6 +76,7 @@ public final class PlacementScanner {
                     placer.listCandidates(true),
                     placer.listMoveDestinations(),
                     placer.listSaturatedNodeIds(),
+                    placer.getUsageLimitPercents(),
                     compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))
             .filter(_ -> repairs.acceptsMoves() && !isGrowingQuickly(rates.getImage(), image));

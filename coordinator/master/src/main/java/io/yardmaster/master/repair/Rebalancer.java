@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -56,12 +57,14 @@ final class Rebalancer {
    * @param liveNodes the nodes that are alive and not draining
    * @param destinations those of them that have room on their disks
    * @param saturatedNodeIds the destinations that take a replica only to relieve a full disk
+   * @param usageLimitPercents by id of each live node, the lowest disk usage limit that it meets
    */
   record ClusterView(
       MetadataImage image,
       List<StorageNode> liveNodes,
       List<StorageNode> destinations,
       LongSet saturatedNodeIds,
+      Map<Long, Double> usageLimitPercents,
       NodeCapacities capacities,
       int groupSize) {}
 
@@ -108,16 +111,21 @@ final class Rebalancer {
 
   private List<Move> planRound() {
     Iterator<Partition> partitions = samplePartitions().iterator();
+    List<TabletGroup> groupsWithoutDestination = new ArrayList<>();
     while (partitions.hasNext() && moves.size() < MAX_MOVES_PER_ROUND) {
       for (TabletGroup group :
           TabletGroup.listGroups(cluster.image(), partitions.next(), cluster.groupSize())) {
-        if (group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))
-            && !tryMove(group)
-            && isSplittable(group)) {
+        if (!group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))) {
+          continue;
+        }
+        if (cluster.destinations().stream().allMatch(node -> isHolder(group, node))) {
+          groupsWithoutDestination.add(group);
+        } else if (!tryMove(group) && isSplittable(group)) {
           tryMove(group.getFirstHalf());
         }
       }
     }
+    groupsWithoutDestination.forEach(this::relieveFullHolder);
     budget.finishRound();
     if (!moves.isEmpty()) {
       logger.info(
@@ -164,10 +172,7 @@ final class Rebalancer {
   private boolean tryMove(TabletGroup group) {
     List<Candidate> candidates =
         sampleDestinations()
-            .filter(
-                destination ->
-                    group.holders().stream()
-                        .noneMatch(holder -> holder.getId() == destination.getId()))
+            .filter(destination -> !isHolder(group, destination))
             .flatMap(
                 destination ->
                     group.holders().stream()
@@ -189,6 +194,40 @@ final class Rebalancer {
             .or(() -> candidates.stream().filter(Candidate::isRequired).findFirst());
     best.ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
     return best.isPresent();
+  }
+
+  /**
+   * Moves a group that every destination holds already to one of the emptiest other nodes. The
+   * source has a higher usage limit than that node, so no such move undoes another.
+   */
+  private void relieveFullHolder(TabletGroup group) {
+    if (moves.size() >= MAX_MOVES_PER_ROUND) {
+      return;
+    }
+    List<StorageNode> otherNodes =
+        cluster.liveNodes().stream().filter(node -> !isHolder(group, node)).toList();
+    double limitPercent =
+        otherNodes.stream().mapToDouble(this::getUsageLimitPercent).min().orElse(100);
+    group.holders().stream()
+        .filter(
+            source ->
+                fullNodeIds.contains(source.getId()) && getUsageLimitPercent(source) > limitPercent)
+        .flatMap(
+            source ->
+                otherNodes.stream()
+                    .filter(destination -> getUsageLimitPercent(destination) <= limitPercent)
+                    .map(destination -> evaluateMove(group, source, destination)))
+        .filter(Candidate::isRequired)
+        .min(Comparator.comparingDouble(Candidate::costChange))
+        .ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
+  }
+
+  private double getUsageLimitPercent(StorageNode node) {
+    return Objects.requireNonNull(cluster.usageLimitPercents().get(node.getId()));
+  }
+
+  private static boolean isHolder(TabletGroup group, StorageNode node) {
+    return group.holders().stream().anyMatch(holder -> holder.getId() == node.getId());
   }
 
   private Stream<StorageNode> sampleDestinations() {

@@ -243,7 +243,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
         ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
         : Optional.of(move.destination())
             .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
-            .filter(node -> placer.admitMove(move.sourceNodeId(), node.getId(), sizeBytes));
+            .filter(node -> placer.admitMove(tablet, move.sourceNodeId(), node.getId(), sizeBytes));
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.pcollections.PSortedMap;
@@ -217,6 +218,11 @@ class RebalancerTest {
             nodes,
             nodes.subList(0, destinationCount),
             LongSet.of(),
+            nodes.stream()
+                .collect(
+                    Collectors.toMap(
+                        StorageNode::getId,
+                        node -> nodes.indexOf(node) < destinationCount ? 90.0 : 100.0)),
             CAPACITIES,
             BUCKET_COUNT),
         rates,

@@ -7,6 +7,7 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.simulator.node.NodeHost;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,31 @@ class NearlyFullDisksTest extends ScriptedFixture {
 
     assertThat(listVoterHosts()).containsAll(added);
     assertLoadBecomesVisible();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {91, 96})
+  void relievesFullNodesIfEmptiestNodeHoldsTablet(int usagePercent) {
+    voters.subList(0, 2).forEach(node -> node.getModel().setDiskFull(true));
+    voters.getLast().getModel().setDiskUsagePercent(80);
+
+    List<NodeHost> added = List.of(addUsedNode(usagePercent), addUsedNode(usagePercent));
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).containsAll(added).contains(voters.getLast());
+    assertLoadBecomesVisible();
+  }
+
+  @Test
+  void movesNothingBetweenDisksWithSameUsageLimit() {
+    voters.subList(0, 2).forEach(node -> node.getModel().setDiskUsagePercent(94));
+    voters.getLast().getModel().setDiskUsagePercent(80);
+
+    NodeHost added = addUsedNode(91);
+    for (int second = 0; second < 30; second++) {
+      scheduler.runFor(Duration.ofSeconds(1));
+      assertThat(added.getModel().getReplicas()).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -560,18 +560,18 @@ class PersistentFaultTest extends ScriptedFixture {
 
   private CompletableFuture<Reply> requestLargeReply(CoordinatorHost coordinator, Replica replica) {
     return coordinator
-            .getServices()
-            .context()
-            .storageClient()
-            .call(
-                getHost(replica).getAddress(),
-                TrafficClass.QUERY,
-                cluster
-                    .getCommittedImage()
-                    .newRequest(replica.nodeId())
-                    .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
-                    .build(),
-                Duration.ofSeconds(15));
+        .getServices()
+        .context()
+        .storageClient()
+        .call(
+            getHost(replica).getAddress(),
+            TrafficClass.QUERY,
+            cluster
+                .getCommittedImage()
+                .newRequest(replica.nodeId())
+                .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
+                .build(),
+            Duration.ofSeconds(15));
   }
 
   private static boolean isIsolated(CoordinatorHost coordinator) {
