@@ -71,6 +71,7 @@ final class StreamLoadRoutes {
         "PUT",
         "/api/{db}/{table}/_stream_load",
         new SparkConnectorRoute(
+            authentication,
             new KafkaConnectorRoute(
                 (body, ownsLabel) ->
                     authentication.requireUser(

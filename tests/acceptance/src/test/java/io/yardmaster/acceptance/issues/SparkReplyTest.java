@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +28,38 @@ class SparkReplyTest {
       String headerName, String headerValue, String body, int expectedStatus, String expectedReason)
       throws IOException {
     IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
+    HttpURLConnection request = sendLoad(database, Map.of(headerName, headerValue), body);
+
+    assertThat(request.getResponseCode()).isEqualTo(expectedStatus);
+    assertThat(request.getResponseMessage()).contains(expectedReason);
+    request.disconnect();
+  }
+
+  @Test
+  void refusesOnlyRetryOfSameTaskAttempt() throws IOException {
+    IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
+    HttpURLConnection failure = sendLoad(database, Map.of("label", SPARK_LABEL), "x");
+    String header = failure.getHeaderField("Set-Cookie");
+    String cookie = header == null ? "" : header.substring(0, header.indexOf(';'));
+    failure.disconnect();
+
+    HttpURLConnection retry =
+        sendLoad(
+            database, Map.of("label", "spark-doris-2-4-0-1799503145000", "Cookie", cookie), "1");
+    assertThat(retry.getResponseCode()).isEqualTo(422);
+    assertThat(retry.getResponseMessage()).contains("doris.sink.max-retries");
+    retry.disconnect();
+
+    HttpURLConnection nextAttempt =
+        sendLoad(
+            database, Map.of("label", "spark-doris-2-5-0-1799503155000", "Cookie", cookie), "2");
+    assertThat(nextAttempt.getResponseCode()).isEqualTo(200);
+    nextAttempt.disconnect();
+    assertThat(database.executeSql("SELECT k FROM scans")).containsExactly("2");
+  }
+
+  private static HttpURLConnection sendLoad(
+      IssueDatabase database, Map<String, String> headers, String body) throws IOException {
     String url =
         "http://%s/api/%s/scans/_stream_load"
             .formatted(database.client().httpAddress(), database.name());
@@ -34,15 +68,12 @@ class SparkReplyTest {
     request.setRequestProperty("Authorization", database.client().formatAuthorizationHeader());
     request.setRequestProperty("User-Agent", "Apache-HttpClient/4.5.13");
     request.setRequestProperty("Content-Type", "text/plain; charset=UTF-8");
-    request.setRequestProperty(headerName, headerValue);
+    headers.forEach(request::setRequestProperty);
     request.setChunkedStreamingMode(0);
     request.setDoOutput(true);
     try (OutputStream output = request.getOutputStream()) {
       output.write(body.getBytes(UTF_8));
     }
-
-    assertThat(request.getResponseCode()).isEqualTo(expectedStatus);
-    assertThat(request.getResponseMessage()).contains(expectedReason);
-    request.disconnect();
+    return request;
   }
 }
