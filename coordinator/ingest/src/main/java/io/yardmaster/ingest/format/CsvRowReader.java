@@ -8,7 +8,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.ingest.format.InputFormat.Csv;
@@ -27,6 +26,7 @@ final class CsvRowReader {
   static final Text NULL_TEXT = Text.of("\\N");
   private static final Text DOUBLE_QUOTE = Text.of("\"");
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
+  private static final int MAX_HEADER_NAME_BYTES = 256;
   private static final String COMMON_SEPARATORS = ",;|\t";
 
   private final Csv format;
@@ -43,8 +43,8 @@ final class CsvRowReader {
   /** The index in {@code fields} of each value. */
   private int[] fieldIndexes;
 
-  /** The values of the header rows, which concatenated files repeat. */
-  private final List<List<Text>> headerRows = new ArrayList<>();
+  /** The normalized names in the header rows, which concatenated files repeat. */
+  private final List<List<String>> headerRows = new ArrayList<>();
 
   /** Whether a skipped line has a text for each field. */
   private boolean mayHaveSkippedHeader;
@@ -316,27 +316,34 @@ final class CsvRowReader {
     }
   }
 
-  /** A single name is a plausible value too. */
+  /** A single name is a plausible value too, and so are numbered columns. */
   private void addHeaderRow() {
     if (values.size() > 1 && values.size() == fieldIndexes.length && !values.contains(null)) {
-      headerRows.add(values.stream().map(value -> requireNonNull(value).copy()).toList());
+      List<String> names = values.stream().map(CsvRowReader::normalizeValue).toList();
+      if (names.stream().flatMapToInt(String::codePoints).anyMatch(Character::isLetter)) {
+        headerRows.add(names);
+      }
     }
+  }
+
+  private static String normalizeValue(@Nullable Text value) {
+    return InputFields.normalizeName(
+        BYTE_ORDER_MARK.trimLeadingFrom(requireNonNullElse(value, NULL_TEXT).toString()));
   }
 
   private void checkRepeatedHeader() throws InvalidRowException {
     Text lastValue = values.getLast();
-    for (List<Text> header : headerRows) {
-      if (lastValue == null || header.stream().noneMatch(lastValue::contentEquals)) {
+    if (headerRows.isEmpty()
+        || lastValue == null
+        || lastValue.getLength() > MAX_HEADER_NAME_BYTES) {
+      return;
+    }
+    String lastText = normalizeValue(lastValue);
+    for (List<String> names : headerRows) {
+      if (!names.contains(lastText)) {
         continue;
       }
-      List<String> names = Lists.transform(header, Text::toString);
-      List<String> texts =
-          values.stream()
-              .map(
-                  value ->
-                      BYTE_ORDER_MARK.trimLeadingFrom(
-                          requireNonNullElse(value, NULL_TEXT).toString()))
-              .toList();
+      List<String> texts = values.stream().map(CsvRowReader::normalizeValue).toList();
       if (texts.equals(names)) {
         throw new InvalidRowException(
             "the row repeats the header row; load each file separately, or set max_filter_ratio");

@@ -144,7 +144,7 @@ final class ColumnMapping {
     findIgnoredMarkers();
     whereCondition = mapping.whereCondition().map(this::compileWhereCondition).orElse(null);
     fields = describeFields(fieldNames);
-    fieldVariants = options.format() instanceof InputFormat.Json ? findFieldVariants() : List.of();
+    fieldVariants = readsJson() ? findFieldVariants() : List.of();
     checkUnusedFields();
     checkOmittedColumns();
   }
@@ -264,11 +264,12 @@ final class ColumnMapping {
     unreadMarkersByRow.forEach(requireDeletion);
     for (int slot : ignoredMarkerSlots) {
       for (int row = 0; row < fieldRows.getRowCount(); row++) {
-        // Without strict_mode, an expression that cannot convert the marker returns NULL.
+        String marker = Objects.toString(values[slot].getText(row), "");
+        // An expression that expects a number can return NULL for a word, but can always read 1.
         boolean isInterpreted =
-            interpretedMarkerSources.get(slot) && !values[markerSlot].isNull(row);
-        if (!isInterpreted
-            && InputFields.marksDeletion(Objects.toString(values[slot].getText(row), ""))) {
+            interpretedMarkerSources.get(slot)
+                && (!values[markerSlot].isNull(row) || marker.strip().equals("1"));
+        if (!isInterpreted && InputFields.marksDeletion(marker)) {
           requireDeletion.accept(row, slots.get(slot).name());
         }
       }
@@ -290,11 +291,15 @@ final class ColumnMapping {
     return unselectedCount;
   }
 
+  private boolean readsJson() {
+    return options.format() instanceof InputFormat.Json;
+  }
+
   private InputFields describeFields(FieldNames fieldNames) {
     // A field gets the target of the columns that copy it if all readers agree. Otherwise those
     // columns need a FieldVariant.
     Map<Integer, Target> targetsBySlot = new HashMap<>();
-    for (int index = 0; index < columns.size(); index++) {
+    for (int index = 0; readsJson() && index < columns.size(); index++) {
       targetsBySlot.merge(
           findCopiedSlot(columnSlots.get(index)),
           getTarget(columns.get(index)),
