@@ -9,7 +9,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | **Journal** | | | |
 | [RA6](bugs/ra6.md), [CORE-11](bugs/core-11.md) | Old disks on a majority pass if the lost entries left no trace on a node, or if memory was reverted too. | Nothing shows the loss, or no event starts the check. | `waitsForOperatorWithDiskFromBeforeDefinition`, `waitsForOperatorIfWatermarkIsRevertedToo` |
 | [RA7](bugs/ra7.md) | The only voter drops damaged last entries that reached no node. | They look like a torn write. | `waitsForOperatorIfZeroedEndOfLogHeldDefinition` |
-| [JOURNAL-12](bugs/journal-12.md) | A current disk that is restored before the loss report is truncated. | Its entries look uncommitted. | `currentDiskRestoredBeforeLossReportKeepsItsEntries` |
+| [JOURNAL-12](bugs/journal-12.md), [JOURNAL-16](bugs/journal-16.md) | Outdated voters that have no loss report can truncate a restored disk. | Its entries look uncommitted. | `currentDiskRestoredBeforeLossReportKeepsItsEntries` |
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
 | [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -167,19 +168,20 @@ record VoterPoll(
   }
 
   /**
-   * Returns the voters whose log is reported to lack committed entries, if they could replicate it
+   * Returns the voters whose log is known to lack committed entries, if they could replicate it
    * over this member's, which may hold those entries. A minority that neither leads nor reaches the
    * floor cannot.
    */
   Set<String> findOutdatedVoters() {
     MemberState own = statesByAddress.get(ownAddress);
-    if (own != null && isLogOutdated(own)) {
+    Predicate<MemberState> isOutdated =
+        state -> isLogOutdated(state) || contradictsMajority(state.getLastLog());
+    if (own != null && isOutdated.test(own)) {
       return Set.of();
     }
     Set<String> voters = getVoterAddresses();
     Map<String, MemberState> outdatedStates =
-        Maps.filterValues(
-            Maps.filterKeys(statesByAddress, voters::contains), VoterPoll::isLogOutdated);
+        Maps.filterValues(Maps.filterKeys(statesByAddress, voters::contains), isOutdated::test);
     LogPosition floor = getLogFloor();
     boolean canLead =
         outdatedStates.size() > voters.size() / 2
@@ -188,6 +190,21 @@ record VoterPoll(
                     state ->
                         state.getLeader() || !LogPositions.isBehind(state.getLastLog(), floor));
     return canLead ? outdatedStates.keySet() : Set.of();
+  }
+
+  /**
+   * Returns whether a majority holds another entry at {@code position}, and never stored its term.
+   * That term was then elected on disks that have since been replaced.
+   */
+  private boolean contradictsMajority(LogPosition position) {
+    return streamVoterStates()
+            .filter(state -> !isLogOutdated(state) && !state.getDataLost())
+            .filter(
+                state ->
+                    state.getTerm() < position.getTerm()
+                        && state.getLastLog().getIndex() >= position.getIndex())
+            .count()
+        > getVoterAddresses().size() / 2;
   }
 
   private static boolean isLogOutdated(MemberState state) {

@@ -74,6 +74,20 @@ class VoterPollTest {
   }
 
   @Test
+  void findsVoterWhoseLastTermNoMajorityHasStored() {
+    MemberState restored = createState(1, 19, "a:1", "b:1", "c:1");
+    MemberState laterTerm = createState(2, 16, "a:1", "b:1", "c:1");
+    MemberState elector = restored.toBuilder().setTerm(2).build();
+    MemberState oldDisk = createState(1, 10, "a:1", "b:1", "c:1");
+
+    assertThat(createPoll(restored, restored, laterTerm).findOutdatedVoters())
+        .containsExactly("c:1");
+    assertThat(createPoll(restored, elector, laterTerm).findOutdatedVoters()).isEmpty();
+    assertThat(createPoll(restored, oldDisk, laterTerm).findOutdatedVoters()).isEmpty();
+    assertThat(createPoll(laterTerm, restored, restored).findOutdatedVoters()).isEmpty();
+  }
+
+  @Test
   void journalWithReportedLossReplacesNoOther() {
     MemberState own = addIdentity(createVoterState(1, 0), "own").build();
     MemberState intact = addIdentity(createVoterState(2, 0), "other").setLeader(true).build();
