@@ -25,7 +25,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
 | [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | None recorded. | none |
 | [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | none |
-| [OPERATOR-32](bugs/operator-32.md) | Of the replaced copies of a table in the recycle bin, only the last 8 keep inherited labels in an export. | All of them would need a new manifest format. | none |
+| [OPERATOR-32](bugs/operator-32.md) | Of the replaced copies of a table in the recycle bin, only the last 8 keep inherited labels in an export. | All of them would need a new manifest format. | `exportsLabelForEveryRecycledSuccessor` |
 | [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | none |
 | [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | none |
 | [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | None recorded. | none |
@@ -47,6 +47,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | none |
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | None recorded. | none |
 | [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | none |
+| [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | none |
+| [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively` |
 | [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |

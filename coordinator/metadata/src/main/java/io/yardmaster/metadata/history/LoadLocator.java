@@ -3,6 +3,7 @@ package io.yardmaster.metadata.history;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.PartitionWrite;
@@ -197,7 +198,8 @@ public final class LoadLocator {
     }
     return presence == LoadPresence.PRESENT
             && load.getPartitionsCount() > 0
-            && joined.getPartitionRemovalIndex() > load.getJournalIndex()
+            && (joined.getPartitionRemovalIndex() > load.getJournalIndex()
+                || (load.getTableId() == table.id() && !hasLoadedPartition(table)))
         ? LoadPresence.POSSIBLY_REMOVED
         : presence;
   }
@@ -216,6 +218,12 @@ public final class LoadLocator {
         && last != null
         && last.getKey() > truncateIndex
         && last.getValue().getTruncateIndex() < swapIndex;
+  }
+
+  private boolean hasLoadedPartition(Table table) {
+    return catalog.tables().getOrDefault(table.id(), table).partitions().getEntries().stream()
+        .flatMap(entry -> Stream.ofNullable(history.image().partitions().get(entry.id())))
+        .anyMatch(partition -> partition.committedVersion() > Partition.INITIAL_VERSION);
   }
 
   private boolean isPartitionLive(PartitionWrite write) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which table answers for a label after replacements (S7). */
 class LabelInheritanceTest extends ReplayTestBase {
@@ -84,12 +85,27 @@ class LabelInheritanceTest extends ReplayTestBase {
     TransactionStatus load = loadTable("events");
     createTable("staging");
     for (int i = 0; i < 4; i++) {
+      Partition copy = image.getPartition(getTable("staging").getPartition("p10").id());
+      commit(newCommit(copy, "copy", 1, 2, 3).clearLabels());
       swapTables("events", "staging");
       truncateTable("staging");
 
       assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
       assertExportedTable("events");
     }
+  }
+
+  @Test
+  void reportsRemovalAfterTruncatedTableIsSwappedBack() {
+    raiseFeatureLevel(3);
+    TransactionStatus load = loadTable("events");
+    createTable("staging");
+    swapTables("staging", "events");
+    truncateTable("staging");
+
+    swapTables("events", "staging");
+
+    assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
   }
 
   @Test
@@ -345,6 +361,22 @@ class LabelInheritanceTest extends ReplayTestBase {
         .hasSize(10)
         .startsWith(getTable("events").id(), previousId)
         .endsWith(load.getTableId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-32: an export omits the labels of older recycled copies of a table",
+      withExceptions = AssertionError.class)
+  void exportsLabelForEveryRecycledSuccessor() {
+    raiseFeatureLevel(3);
+    var _ = loadTable("events");
+    replaceAndRecycleTable();
+    long firstCopyId = getTable("events").id();
+    for (int i = 0; i < 9; i++) {
+      replaceAndRecycleTable();
+    }
+
+    assertThat(listExportedTableIds()).contains(firstCopyId);
   }
 
   private void replaceAndRecycleTable() {

@@ -96,6 +96,23 @@ class WriteKnownIssuesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-33: a new load hides a truncation between two swaps from a retry",
+      withExceptions = KnownIssueError.class)
+  void reportsTruncationBetweenSwapsAfterNewLoad() {
+    IssueDatabase database = IssueDatabase.create(CREATE_SCANS, "CREATE TABLE staging LIKE scans");
+    database.loadRows("scans", "1", "label:batch");
+    database.executeSql(
+        "ALTER TABLE staging REPLACE WITH TABLE scans",
+        "TRUNCATE TABLE staging",
+        "ALTER TABLE scans REPLACE WITH TABLE staging",
+        "INSERT INTO scans VALUES (2)");
+    JsonNode reply = database.sendLoad("scans", "1", "label:batch");
+
+    assertCorrectBehavior(() -> assertThat(reply.path("Message").asText()).contains("removed"));
+  }
+
   private static TestCluster startCluster(String settingName, String value) {
     return TestCluster.builder()
         .setCoordinatorCount(1)
