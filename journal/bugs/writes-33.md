@@ -7,4 +7,6 @@
 - **Cost.** None.
 - **Test.** `LabelInheritanceTest.reportsRemovalAfterTruncatedTableIsSwappedBack`. `labelSurvivesAlternatingTables` had this history, because
   it omitted the copy into the staging table. It now makes that copy.
+- **Related.** An export lost the notice of a staging table that was truncated before its swap, because `LabelExporter` read the events that
+  the swap had overwritten. It now checks every swapped table, at one more read for each label (`exportsRemovalOfLoadTruncatedBeforeSwap`).
 - **Remains.** Once the table has another load, the notice is absent: the journal does not tell a copy of the rows from other loads.

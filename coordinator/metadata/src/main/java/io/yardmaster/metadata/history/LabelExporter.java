@@ -51,9 +51,11 @@ final class LabelExporter {
     }
     Table table = image.catalog().tables().get(tableId);
     // Reading the transaction is a random access, and matters only if the table has lost rows.
+    // A swap overwrites the events that show this.
     if (table == null
         || label.getState() != TransactionState.VISIBLE
         || (table.events().getTruncateIndex() == 0
+            && table.events().getReplaceIndex() == 0
             && table.events().getPartitionRemovalIndex() == 0)) {
       return label.getPossiblyRemoved();
     }

@@ -109,6 +109,19 @@ class LabelInheritanceTest extends ReplayTestBase {
   }
 
   @Test
+  void exportsRemovalOfLoadTruncatedBeforeSwap() {
+    raiseFeatureLevel(3);
+    createTable("staging");
+    var _ = loadTable("staging");
+    truncateTable("staging");
+    swapTables("events", "staging");
+
+    assertThat(getHistory(image).streamLabelsAfter(databaseId, ""))
+        .map(ExportedLabel::getPossiblyRemoved)
+        .containsExactly(true);
+  }
+
+  @Test
   void truncationSurvivesReplacement() {
     raiseFeatureLevel(3);
     TransactionStatus load = loadTable("events");
