@@ -7,5 +7,6 @@
   whose refusal names each of them, until one is answered. [HISTORY-4](history-4.md)'s fix does the rest. Other probes stay as they were,
   so that an idle node counts no failed fragments.
 - **Cost.** One refused fragment for each slow call, at most one a second for each node.
-- **Test.** `PersistentFaultTest.reportsCoordinatorThatLosesLargeReplies`.
+- **Test.** `PersistentFaultTest.reportsCoordinatorThatLosesLargeReplies`: the alert, readiness, the peers' loads and health checks,
+  and recovery. It sends no partial update, because simulated loads cannot read stored rows.
 - **Remains.** The fault is noticed only after it has delayed a call.

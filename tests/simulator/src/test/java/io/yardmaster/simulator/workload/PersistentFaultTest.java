@@ -3,6 +3,7 @@ package io.yardmaster.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.yardmaster.cluster.proto.Probe;
 import io.yardmaster.common.Settings;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.master.term.MasterSettings;
@@ -14,6 +15,7 @@ import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.GetReplicasRequest;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.protocol.Reply;
+import io.yardmaster.rpc.RpcMethod;
 import io.yardmaster.rpc.TrafficClass;
 import io.yardmaster.simulator.cluster.CoordinatorHost;
 import io.yardmaster.simulator.node.NodeHost;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,28 @@ class PersistentFaultTest extends ScriptedFixture {
         .singleElement()
         .asString()
         .contains(affected.getAddress(), getHost(replica).getAddress());
+    assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
+    assertPeersLoadBeside(affected, /* isHealthy= */ false);
+
+    for (Replica voter : getTablet().getVoters()) {
+      var _ = requestLargeReply(affected, voter);
+    }
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(cluster.getCoordinators())
+        .filteredOn(PersistentFaultTest::isIsolated)
+        .containsExactly(affected);
+    assertPeersLoadBeside(affected, /* isHealthy= */ false);
+
+    for (NodeHost node : voters) {
+      cluster
+          .getNetwork()
+          .limitMessageSize(
+              new Network.Link(node.getAddress(), affected.getAddress()), Integer.MAX_VALUE);
+    }
+    scheduler.runFor(SETTLE_TIME);
+    assertThat(getRepairStatus().getAlertsList()).isEmpty();
+    assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
+    assertPeersLoadBeside(affected, /* isHealthy= */ true);
   }
 
   @ParameterizedTest
@@ -572,6 +597,26 @@ class PersistentFaultTest extends ScriptedFixture {
                 .setGetReplicas(GetReplicasRequest.newBuilder().setAll(true))
                 .build(),
             Duration.ofSeconds(15));
+  }
+
+  /** Also sends the probe whose failure makes a peer take its loads back from {@code owner}. */
+  private void assertPeersLoadBeside(CoordinatorHost owner, boolean isHealthy) {
+    for (CoordinatorHost peer : cluster.getCoordinators()) {
+      if (!peer.equals(owner)) {
+        CompletableFuture<Probe> probe =
+            peer.getServices()
+                .context()
+                .peerHealth()
+                .callPeer(
+                    owner.getAddress(),
+                    new RpcMethod<>("ingest.probe", Probe.parser(), Probe.parser()),
+                    Probe.getDefaultInstance(),
+                    STEP);
+        assertThat(getResult(startLoad(peer.getServices(), /* twoPhase= */ false)).state())
+            .isEqualTo(TransactionState.VISIBLE);
+        assertThat(probe.state()).isEqualTo(isHealthy ? Future.State.SUCCESS : Future.State.FAILED);
+      }
+    }
   }
 
   private static boolean isIsolated(CoordinatorHost coordinator) {

@@ -54,7 +54,7 @@ abstract class ScriptedFixture {
               STEP,
               List.of(),
               /* messageFaultProbability= */ 0,
-              new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(10), 1_000),
+              createNodeOptions(),
               createSettings()));
   List<NodeHost> voters;
 
@@ -86,6 +86,10 @@ abstract class ScriptedFixture {
         .with(MasterSettings.DEAD_NODE_GRACE_PERIOD, "1s")
         .with(MasterSettings.MAX_CONCURRENT_MOVES, "0")
         .with(IngestSettings.MAX_JOURNALED_LOAD_BYTES, "0");
+  }
+
+  NodeHost.Options createNodeOptions() {
+    return new NodeHost.Options(Duration.ofMinutes(1), STEP, Duration.ofMillis(10), 1_000);
   }
 
   void assertLoadBecomesVisible() {
