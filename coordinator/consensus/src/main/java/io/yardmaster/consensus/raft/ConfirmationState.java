@@ -1,5 +1,7 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.consensus.proto.RaftReply;
+import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -68,9 +70,17 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
   }
 
   /** A vote that arrives after this member has started to lead was not needed for its majority. */
-  synchronized void recordUnconfirmedVote(long term) {
-    if (term > lastLedTerm) {
+  synchronized void recordVote(long term, LogPosition ownLastLog, RaftReply vote) {
+    if (term <= lastLedTerm) {
+      return;
+    }
+    if (vote.getUnconfirmed()) {
       unconfirmed = true;
+    }
+    // The voter's report applies to an equal log, whose member may have been down at the time.
+    JournalDescriptor journal = vote.getJournal();
+    if (journal.getLastLog().equals(ownLastLog) && LossReports.isLogOutdated(journal.getLossReportTerm(), ownLastLog)) {
+      lossReportTerm = journal.getLossReportTerm();
     }
   }
 

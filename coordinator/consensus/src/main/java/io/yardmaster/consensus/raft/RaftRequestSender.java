@@ -1,5 +1,6 @@
 package io.yardmaster.consensus.raft;
 
+import io.yardmaster.consensus.storage.LogPositions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -246,10 +247,9 @@ final class RaftRequestSender {
         Message response = method.decodeResponse(reply);
         if (response instanceof RequestVoteResponse vote
             && vote.getGranted()
-            && reply.getUnconfirmed()
             && request instanceof RequestVoteRequest candidacy
             && !candidacy.getPreVote()) {
-          confirmation.recordUnconfirmedVote(candidacy.getTerm());
+          confirmation.recordVote(candidacy.getTerm(), LogPositions.of(candidacy.getLastLogTerm(), candidacy.getLastLogIndex()), reply);
         } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
           reachability.recordReply(address, append.getTerm(), reply);
         }

@@ -199,6 +199,25 @@ class ConfirmationTest extends JournalFixture {
     assertThat(observer.takeFatalError()).hasMessageContaining("contradicts");
   }
 
+  @Test
+  @Tag("long")
+  void candidateThatMissedLossReportInheritsIt() throws IOException {
+    TestMember leader = electLeaderOnOutdatedDisks();
+    TestMember candidate = listOthers(leader).getFirst();
+    waitUntil("the candidate has caught up", () -> candidate.getJournal().getStatus().appliedIndex() == leader.getJournal().getStatus().appliedIndex());
+    assertNoLeaderIsElected();
+    candidate.kill();
+    leader.getJournal().findPendingConfirmation().orElseThrow().reportLoss("version=7");
+    assertNoLeaderIsElected();
+    leader.kill();
+    listOthers(leader).getLast().blockCallsTo(candidate);
+
+    candidate.start();
+
+    assertThat(waitForUnconfirmedLeader()).isSameAs(candidate);
+    assertThat(candidate.getJournal().findPendingConfirmation().orElseThrow().hasLossReport()).isTrue();
+  }
+
   /** Returns the leader that reports the loss. */
   private TestMember startOnOutdatedDisks() throws IOException {
     TestMember leader = electLeaderOnOutdatedDisks();
