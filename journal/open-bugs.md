@@ -42,6 +42,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | none |
 | [RC3](bugs/rc3.md) | A partial update whose keys exceed its memory conflicts with loads of other keys. | A check against deltas was built and removed. | `commitsLargePartialUpdateBesideLoadOfOtherKey` |
 | [RC4](bugs/rc4.md) | So does an UPDATE or DELETE that reads the changed partitions for over 2 s. | As for RC3. | `updatesSlowPartitionBesideLoadsOfOtherKeys` |
+| [delete-list-conflict](bugs/delete-list-conflict.md) | RC4's limit also applies to a DELETE with a long list. | As for RC3. | none |
 | [RC5](bugs/rc5.md) | A pre-commit conflicts with other keys above 65,536 keys, or if the values together exceed a sum's type. | Key hashes for sums were not tried. | `addsSumOfOtherKeyBesidePrecommit` |
 | [WRITES-1](bugs/writes-1.md) | Concurrent statements on several coordinators, and repair, can exceed a node's budget of delete predicates. | None recorded. | none |
 | [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | none |
@@ -52,11 +53,15 @@ monitoring, and memory estimates that no run has shown to fail.
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively` |
 | [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
+| [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | none |
+| [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | None recorded. | none |
+| [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
 | [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | none |
 | [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | None recorded. | none |
+| [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | None recorded. | none |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | None recorded. | none |
 | **Nodes and repair** | | | |
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | none |
@@ -67,6 +72,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-7](bugs/core-7.md) | Loads can take a small disk above its watermark until it is relieved. | The later size of a partition is unknown. | none |
 | [CORE-16](bugs/core-16.md) | The backup of a pre-commit is never split or rebalanced. | None recorded. | none |
 | [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | None recorded. | none |
+| [CORE-20](bugs/core-20.md) | A node that cannot take a replica can still set the disk limit for its move. | Only read. | none |
+| [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | **Only with earlier levels, manifests or releases** | | | |

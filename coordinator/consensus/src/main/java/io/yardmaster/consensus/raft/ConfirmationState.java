@@ -1,13 +1,13 @@
 package io.yardmaster.consensus.raft;
 
-import io.yardmaster.consensus.proto.RaftReply;
-import io.yardmaster.consensus.proto.LogPosition;
 import io.yardmaster.common.Epochs;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.LeadershipListener;
 import io.yardmaster.consensus.PendingConfirmation;
 import io.yardmaster.consensus.proto.JournalDescriptor;
+import io.yardmaster.consensus.proto.LogPosition;
+import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.storage.DiskInspection;
 import io.yardmaster.consensus.storage.DurableState;
 import io.yardmaster.consensus.storage.JournalDirectory;
@@ -79,7 +79,8 @@ final class ConfirmationState implements PendingConfirmation, LeadershipListener
     }
     // The voter's report applies to an equal log, whose member may have been down at the time.
     JournalDescriptor journal = vote.getJournal();
-    if (journal.getLastLog().equals(ownLastLog) && LossReports.isLogOutdated(journal.getLossReportTerm(), ownLastLog)) {
+    if (journal.getLastLog().equals(ownLastLog)
+        && LossReports.isLogOutdated(journal.getLossReportTerm(), ownLastLog)) {
       lossReportTerm = journal.getLossReportTerm();
     }
   }

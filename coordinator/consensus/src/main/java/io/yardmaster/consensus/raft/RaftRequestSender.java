@@ -1,6 +1,5 @@
 package io.yardmaster.consensus.raft;
 
-import io.yardmaster.consensus.storage.LogPositions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -23,6 +22,7 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.consensus.proto.RaftReply;
 import io.yardmaster.consensus.recovery.MemberStateClient;
 import io.yardmaster.consensus.storage.DurableState;
+import io.yardmaster.consensus.storage.LogPositions;
 import io.yardmaster.rpc.PeerClient;
 import java.time.Duration;
 import java.util.Set;
@@ -249,7 +249,10 @@ final class RaftRequestSender {
             && vote.getGranted()
             && request instanceof RequestVoteRequest candidacy
             && !candidacy.getPreVote()) {
-          confirmation.recordVote(candidacy.getTerm(), LogPositions.of(candidacy.getLastLogTerm(), candidacy.getLastLogIndex()), reply);
+          confirmation.recordVote(
+              candidacy.getTerm(),
+              LogPositions.of(candidacy.getLastLogTerm(), candidacy.getLastLogIndex()),
+              reply);
         } else if (request instanceof AppendEntriesRequest append && isHeartbeat(append)) {
           reachability.recordReply(address, append.getTerm(), reply);
         }

@@ -204,7 +204,11 @@ class ConfirmationTest extends JournalFixture {
   void candidateThatMissedLossReportInheritsIt() throws IOException {
     TestMember leader = electLeaderOnOutdatedDisks();
     TestMember candidate = listOthers(leader).getFirst();
-    waitUntil("the candidate has caught up", () -> candidate.getJournal().getStatus().appliedIndex() == leader.getJournal().getStatus().appliedIndex());
+    waitUntil(
+        "the candidate has caught up",
+        () ->
+            candidate.getJournal().getStatus().appliedIndex()
+                == leader.getJournal().getStatus().appliedIndex());
     assertNoLeaderIsElected();
     candidate.kill();
     leader.getJournal().findPendingConfirmation().orElseThrow().reportLoss("version=7");
@@ -215,7 +219,8 @@ class ConfirmationTest extends JournalFixture {
     candidate.start();
 
     assertThat(waitForUnconfirmedLeader()).isSameAs(candidate);
-    assertThat(candidate.getJournal().findPendingConfirmation().orElseThrow().hasLossReport()).isTrue();
+    assertThat(candidate.getJournal().findPendingConfirmation().orElseThrow().hasLossReport())
+        .isTrue();
   }
 
   /** Returns the leader that reports the loss. */
