@@ -38,4 +38,4 @@ It also overflows where the fallback would enlarge an expression over 24 times, 
 comparison counts as the limit of that type, so it equals an operand of 38 nines.
 
 **Test.** `quotients.test`, and `GeneratedQueryTest.agreesWithDuckDbInSpecialForms`, which was expected to fail before.
-`AnswerKnownIssuesTest.comparesQuotientsTransitively` is expected to fail.
+`AnswerKnownIssuesTest.comparesQuotientsTransitively` and `roundsLargeAverageOfView` are expected to fail.

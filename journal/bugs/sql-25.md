@@ -12,6 +12,8 @@ has only the keys that the subquery's table has too.
 
 **Cost.** Such a reduced domain reads the keys of the inner table again. A sum of DOUBLEs beyond 1e308 in a group that no outer row selects is not avoided.
 
+The fix caused [SQL-29](sql-29.md) and [SQL-30](sql-30.md).
+
 **Remains.** Without a filter on the correlated columns, the domain still scans the whole outer table.
 
 **Test.** `plans.txt` and `repeated-relations.test`.

@@ -8,4 +8,6 @@
 
 **Fix.** The planner converts it for a text column, in `StoredValues`.
 
+**Cost.** A whole-second DATETIME(3) no longer fits a VARCHAR(19), and fails with error 1366. `CAST(value AS DATETIME(0))` fits.
+
 **Test.** `quotients.test`.

@@ -9,7 +9,7 @@
 **Fix.** If `SET`, `VALUES` or the outermost select list of an INSERT gives it to an integer or DECIMAL column, it is computed exactly and
 rounded once.
 
-**Remains.** Inside a larger expression, an inner query, a set operation, or as a group or sort key, it is the DOUBLE that docs/sql.md
+**Remains.** Inside a larger expression, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
 describes. `DIV`, or a CAST of the dividend to DECIMAL, is exact everywhere.
 
 **Test.** `quotients.test`.

@@ -40,6 +40,9 @@ public final class Decorrelator {
   /** The sum of 10^12 values of this many digits fits 38 digits. */
   private static final int MAX_SAFE_SUM_PRECISION = 26;
 
+  /** The domain of a table with more rows may exceed the memory of a fragment. */
+  private static final double MAX_UNREDUCED_ROW_COUNT = 250_000;
+
   private final Algebra algebra;
   private final ExpressionConverter converter;
   private final RelNode outer;
@@ -58,6 +61,12 @@ public final class Decorrelator {
    * An equality of a value of the subquery with one that does not depend on the subquery's rows.
    */
   private record Equality(Expr innerValue, Expr outerValue) {}
+
+  /** Whether a pull-up stops at an operator that can fail for a row that no outer row selects. */
+  private enum Failures {
+    AVOIDED,
+    IGNORED
+  }
 
   /**
    * {@code outerColumns} maps the subquery's placeholders to columns of {@code outer}. {@code
@@ -87,9 +96,13 @@ public final class Decorrelator {
    * @param conjuncts refer to the columns of the outer query, then those of {@code subquery}
    */
   public RelNode joinSubquery(JoinRelType type, RelNode subquery, List<Expr> conjuncts) {
-    PulledUp pulledUp = pullUp(subquery);
-    return joinOuter(
-        type, pulledUp == null ? pushDownDomain(subquery, subquery) : pulledUp, conjuncts);
+    PulledUp pulledUp = pullUp(subquery, Failures.AVOIDED);
+    if (pulledUp == null) {
+      boolean canPullUp = pullUp(subquery, Failures.IGNORED) != null;
+      pulledUp =
+          pushDownDomain(subquery, canPullUp ? reduceDomainSource(subquery) : domainSource.get());
+    }
+    return joinOuter(type, pulledUp, conjuncts);
   }
 
   /**
@@ -111,17 +124,23 @@ public final class Decorrelator {
           correlation.isUsedBy(aggregate)
               ? pullUpThroughAggregate(
                   aggregate,
-                  Algebra.getAggregates(aggregate).stream().map(Decorrelator::widenSum).toList())
-              : pullUp(aggregate);
+                  Algebra.getAggregates(aggregate).stream().map(Decorrelator::widenSum).toList(),
+                  Failures.AVOIDED)
+              : pullUp(aggregate, Failures.AVOIDED);
       List<Expr> results = DomainPushDown.readOuterJoinedCalls(aggregate, Algebra.getWidth(outer));
       if (grouped != null) {
         narrowSums(results, Algebra.getColumns(grouped.node()));
+      } else {
+        boolean canPullUp =
+            pullUpThroughAggregate(aggregate, Algebra.getAggregates(aggregate), Failures.IGNORED)
+                != null;
+        grouped =
+            pushDownDomain(
+                aggregate,
+                canPullUp ? reduceDomainSource(aggregate.getInput()) : domainSource.get());
       }
       return appendColumns(
-          joinOuter(
-              JoinRelType.LEFT,
-              grouped == null ? pushDownDomain(aggregate, aggregate.getInput()) : grouped,
-              List.of()),
+          joinOuter(JoinRelType.LEFT, grouped, List.of()),
           values.stream()
               .map(value -> value.replaceColumns(column -> results.get(column.index())))
               .toList());
@@ -170,23 +189,25 @@ public final class Decorrelator {
     return new PulledUp(algebra.createFilter(subquery.node(), filters), predicates);
   }
 
-  private @Nullable PulledUp pullUp(RelNode node) {
+  private @Nullable PulledUp pullUp(RelNode node, Failures failures) {
     if (!correlation.isUsedBy(node)) {
       return new PulledUp(node, List.of());
     }
     return switch (node) {
-      case Filter filter -> pullUpFromFilter(filter);
-      case Project project when !project.containsOver() -> pullUpThroughProject(project);
+      case Filter filter -> pullUpFromFilter(filter, failures);
+      case Project project when !project.containsOver() -> pullUpThroughProject(project, failures);
       case Aggregate aggregate when !aggregate.getGroupSet().isEmpty() ->
-          pullUpThroughAggregate(aggregate, Algebra.getAggregates(aggregate));
+          pullUpThroughAggregate(aggregate, Algebra.getAggregates(aggregate), failures);
       default -> null;
     };
   }
 
-  private @Nullable PulledUp pullUpFromFilter(Filter filter) {
-    PulledUp input = pullUp(filter.getInput());
+  private @Nullable PulledUp pullUpFromFilter(Filter filter, Failures failures) {
+    PulledUp input = pullUp(filter.getInput(), failures);
     if (input == null
-        || (!input.predicates().isEmpty() && EngineOperators.canFail(filter.getCondition()))) {
+        || (failures == Failures.AVOIDED
+            && !input.predicates().isEmpty()
+            && EngineOperators.canFail(filter.getCondition()))) {
       return null;
     }
     List<Expr> correlated = new ArrayList<>(input.predicates());
@@ -197,11 +218,15 @@ public final class Decorrelator {
     return new PulledUp(algebra.createFilter(input.node(), local), correlated);
   }
 
-  private @Nullable PulledUp pullUpThroughProject(Project project) {
+  private @Nullable PulledUp pullUpThroughProject(Project project, Failures failures) {
     // Below the predicates, it would also be computed for the rows that no outer row selects.
-    boolean canFail = project.getProjects().stream().anyMatch(EngineOperators::canFail);
+    boolean canFail =
+        failures == Failures.AVOIDED
+            && project.getProjects().stream().anyMatch(EngineOperators::canFail);
     PulledUp input =
-        canFail || correlation.isUsedDirectlyBy(project) ? null : pullUp(project.getInput());
+        canFail || correlation.isUsedDirectlyBy(project)
+            ? null
+            : pullUp(project.getInput(), failures);
     if (input == null) {
       return null;
     }
@@ -216,10 +241,11 @@ public final class Decorrelator {
 
   /** Groups by the inner value of each equality too, so that the equality selects whole groups. */
   private @Nullable PulledUp pullUpThroughAggregate(
-      Aggregate aggregate, List<AggregateExpression> calls) {
+      Aggregate aggregate, List<AggregateExpression> calls, Failures failures) {
     // A sum could overflow in a group that no outer row selects.
-    boolean canFail = calls.stream().anyMatch(Decorrelator::canOverflow);
-    PulledUp input = canFail ? null : pullUp(aggregate.getInput());
+    boolean canFail =
+        failures == Failures.AVOIDED && calls.stream().anyMatch(Decorrelator::canOverflow);
+    PulledUp input = canFail ? null : pullUp(aggregate.getInput(), failures);
     if (input == null) {
       return null;
     }
@@ -238,8 +264,23 @@ public final class Decorrelator {
     }
     int addedKeyCount = keys.size();
     keys.addAll(Algebra.getGroupKeys(aggregate));
-    RelNode grouped = algebra.createAggregate(input.node(), keys, calls);
+    RelNode grouped = algebra.createAggregate(restrictToOuterKeys(input), keys, calls);
     return new PulledUp(moveLeadingColumnsToEnd(grouped, addedKeyCount), predicates);
+  }
+
+  /** Omits rows whose key the outer query's filters exclude, because groups are held in memory. */
+  private RelNode restrictToOuterKeys(PulledUp rows) {
+    List<Expr> conjuncts = new ArrayList<>();
+    for (Expr predicate : rows.predicates()) {
+      Equality equality = matchEquality(predicate);
+      if (equality != null
+          && correlation.getOuterColumns().get(equality.outerValue())
+              instanceof ColumnReference column) {
+        conjuncts.addAll(
+            OuterKeyFilters.inferConjuncts(converter, outer, column, equality.innerValue()));
+      }
+    }
+    return algebra.createFilter(rows.node(), conjuncts);
   }
 
   /** As a DECIMAL, a sum of BIGINTs cannot overflow. */
@@ -285,19 +326,19 @@ public final class Decorrelator {
     return null;
   }
 
-  /** The caller needs no result for an outer row for which {@code rowSource} is empty. */
-  private PulledUp pushDownDomain(RelNode subquery, RelNode rowSource) {
+  private PulledUp pushDownDomain(RelNode subquery, RelNode source) {
     List<Expr> placeholders = List.copyOf(correlation.getOuterColumns().keySet());
-    RelNode unnested =
-        new DomainPushDown(algebra, reduceDomainSource(rowSource), correlation).pushInto(subquery);
+    RelNode unnested = new DomainPushDown(algebra, source, correlation).pushInto(subquery);
     return new PulledUp(
         moveLeadingColumnsToEnd(unnested, placeholders.size()),
         Algebra.matchLeadingColumns(placeholders, Algebra.getWidth(subquery)));
   }
 
   /**
-   * A domain is held in memory. If the outer query reads a larger table than {@code rowSource}, it
-   * is reduced to the rows that the correlated equalities match.
+   * A domain is held in memory. If the outer query reads a large table, or a larger one than {@code
+   * rowSource}, it is reduced to the rows that the correlated equalities match, so the caller must
+   * need no result for the others. The reduction holds the inner keys in memory. It therefore suits
+   * only a subquery whose pull-up, which holds them too, was rejected because it can fail.
    */
   private RelNode reduceDomainSource(RelNode rowSource) {
     RelNode source = domainSource.get();
@@ -305,9 +346,9 @@ public final class Decorrelator {
     PulledUp rows =
         filter == null
                 || SourceNode.findMaxTableRowCount(source)
-                    <= SourceNode.findMaxTableRowCount(filter)
+                    <= Math.min(SourceNode.findMaxTableRowCount(filter), MAX_UNREDUCED_ROW_COUNT)
             ? null
-            : pullUpFromFilter(filter);
+            : pullUpFromFilter(filter, Failures.AVOIDED);
     if (rows == null) {
       return source;
     }
@@ -317,9 +358,10 @@ public final class Decorrelator {
       Equality equality = matchEquality(predicate);
       if (equality != null) {
         Expr key = equality.innerValue();
+        // A null-safe key lets a filter of an enclosing query reach the inner keys too.
         conjuncts.add(
             createCall(
-                "equal",
+                "null_safe_equal",
                 Expressions.replaceParts(equality.outerValue(), correlation.getOuterColumns()),
                 new ColumnReference(Algebra.getWidth(source) + keys.findOrAdd(key), key.type())));
       }
@@ -329,7 +371,7 @@ public final class Decorrelator {
         : algebra.createJoin(
             JoinRelType.SEMI,
             source,
-            algebra.createAggregate(rows.node(), keys.getExpressions(), List.of()),
+            algebra.createAggregate(restrictToOuterKeys(rows), keys.getExpressions(), List.of()),
             conjuncts);
   }
 

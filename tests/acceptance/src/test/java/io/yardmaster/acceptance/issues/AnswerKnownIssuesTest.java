@@ -26,6 +26,25 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "RB5: ROUND of an average from 1e22 overflows if its digit count is a column",
+      withExceptions = KnownIssueError.class)
+  void roundsLargeAverageOfView() {
+    database.executeSql(
+        """
+        CREATE VIEW averages AS
+        SELECT count(*) AS digit_count, avg(CAST(number + 100000000000000000000000 AS DECIMAL(38,2))) AS average
+        FROM numbers('number' = '2')
+        """);
+    assertThat(database.executeSql("SELECT round(average, 2) FROM averages"))
+        .containsExactly("100000000000000000000000.50");
+    String sql = "SELECT round(average, digit_count) FROM averages";
+
+    assertCorrectBehavior(
+        () -> assertThatCode(() -> database.executeSql(sql)).doesNotThrowAnyException());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "SQL-26: a correlated subquery fails for an outer row that LIMIT removes",
       withExceptions = KnownIssueError.class)
   void evaluatesSubqueryOnlyForRowsWithinLimit() {
