@@ -36,9 +36,15 @@ class RecoveredStateTest {
 
   @BeforeAll
   void recoverCluster() throws IOException {
+    exportAndRecoverCluster(/* isCutOverFinal= */ true);
+  }
+
+  void exportAndRecoverCluster(boolean isCutOverFinal) throws IOException {
     fixture = new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(1));
     fixture.adoptTier();
-    executeSql("ALTER SYSTEM FINALIZE CUTOVER");
+    if (isCutOverFinal) {
+      executeSql("ALTER SYSTEM FINALIZE CUTOVER");
+    }
     createTables();
     Path manifestFile = fixture.resolveFile("backup.jsonl");
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
@@ -158,6 +164,10 @@ class RecoveredStateTest {
 
   @Test
   void replacedTableRegainsItsLabelsWhenItsSuccessorIsDropped() {
+    assertReplacedTableRegainsItsLabels();
+  }
+
+  void assertReplacedTableRegainsItsLabels() {
     executeSql(
         "DROP TABLE freight.reverted FORCE",
         "ALTER TABLE freight.reverted_copy RENAME reverted",
@@ -177,6 +187,10 @@ class RecoveredStateTest {
 
   @Test
   void retryLearnsThatItsRowsWereTruncated() {
+    assertRetryReportsTruncation();
+  }
+
+  void assertRetryReportsTruncation() {
     assertThat(loadRows("truncated", Map.of("label", "truncated"), "1").path("Message").asText())
         .contains("may have removed its rows");
   }
@@ -193,7 +207,13 @@ class RecoveredStateTest {
 
   @Test
   void temporaryPartitionKeepsItsLoadsAndCanBeInstalled() {
+    assertTemporaryPartitionKeepsItsLoads();
+  }
+
+  void assertTemporaryPartitionKeepsItsLoads() {
     commitLoad(temporaryReply);
+    assertThat(fixture.getClient().executeSql("SHOW TEMPORARY PARTITIONS FROM freight.daily"))
+        .hasSize(1);
     executeSql("ALTER TABLE freight.daily REPLACE PARTITION (p) WITH TEMPORARY PARTITION (fix)");
 
     assertThat(fixture.getClient().executeSql("SELECT k FROM freight.daily ORDER BY k"))
@@ -223,6 +243,10 @@ class RecoveredStateTest {
 
   @Test
   void loadStillReadsTheFormerNameOfAColumn() {
+    assertLoadReadsFormerColumnName();
+  }
+
+  void assertLoadReadsFormerColumnName() {
     assertStatus(loadRows("renamed", Map.of("format", "json"), "{\"k\":1,\"mass\":5}"), "Success");
 
     assertThat(fixture.getClient().executeSql("SELECT weight FROM freight.renamed"))

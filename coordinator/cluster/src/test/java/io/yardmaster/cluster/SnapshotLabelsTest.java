@@ -14,11 +14,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotLabelsTest {
   /** Labels and the outcomes of commands share the history store, and both deduplicate retries. */
   @Test
   void snapshotOmitsWritesOfEntriesThatForcedRecoveryDiscards(@TempDir Path directory)
+      throws IOException {
+    assertSnapshotOmitsLaterWrites(directory, /* hasUndoLog= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RA9: a snapshot of an earlier release has no undo log, and keeps discarded labels",
+      withExceptions = AssertionError.class)
+  void snapshotOfEarlierReleaseOmitsDiscardedWrites(@TempDir Path directory) throws IOException {
+    assertSnapshotOmitsLaterWrites(directory, /* hasUndoLog= */ false);
+  }
+
+  private static void assertSnapshotOmitsLaterWrites(Path directory, boolean hasUndoLog)
       throws IOException {
     try (RocksDbStore store = new RocksDbStore(directory.resolve("history"))) {
       MetadataStateMachine stateMachine = new MetadataStateMachine(store);
@@ -27,6 +41,9 @@ class SnapshotLabelsTest {
       applyCreateDatabase(stateMachine, 2, "retried");
       Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
       snapshot.writeTo(snapshotDirectory);
+      if (!hasUndoLog) {
+        Files.move(snapshotDirectory.resolve("history-undo"), directory.resolve("unused"));
+      }
 
       stateMachine.loadSnapshot(snapshotDirectory);
       applyCreateDatabase(stateMachine, 2, "other");

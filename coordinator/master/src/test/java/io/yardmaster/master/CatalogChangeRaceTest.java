@@ -3,6 +3,7 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cluster.proto.OutcomeReply;
+import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Commit;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL between the steps of a load, at each feature level. */
 class CatalogChangeRaceTest extends ActiveMasterTestBase {
@@ -106,6 +108,38 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "RA4: a pre-commit commits into a partition that release 0.1.0 has dropped",
+      withExceptions = AssertionError.class)
+  void abortsPrecommitWhosePartitionAnEarlierReleaseDropped() {
+    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
+    long txnId = executeCommit(createPrecommit()).getTxnId();
+    JournalRecord.Builder drop = JournalRecord.newBuilder();
+    drop.getCommandBuilder()
+        .getCommandBuilder()
+        .getDropPartitionsBuilder()
+        .setTableId(liveId)
+        .addNames("p");
+    appendRecord(drop);
+    restartMaster();
+
+    assertThat(commitPrecommitted(txnId).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-6: a load of an earlier release names no table, and commits across a swap",
+      withExceptions = AssertionError.class)
+  void abortsCommitOfEarlierReleaseAfterSwap() {
+    raiseFeatureLevel(2);
+    Commit.Builder commit = createCommit();
+    commit.getLabelsBuilder(0).clear().setLabel("batch");
+    executeCommand(createSwap());
+
+    assertThat(executeCommit(commit).getState()).isEqualTo(TransactionState.ABORTED);
+  }
+
+  @Test
   void swapUnderNewNameConflictsWithEarlierLoads() {
     raiseFeatureLevel(3);
     Commit.Builder openLoad = createCommit();
@@ -183,6 +217,20 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   @Test
   void dropsOnlyUnloadedTablesOfClosedIdBlock() {
     raiseFeatureLevel(3);
+    assertOnlyUnloadedTablesAreDropped();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "LEADS-3: below level 3, the empty table of an interrupted CREATE TABLE AS SELECT stays",
+      withExceptions = AssertionError.class)
+  void dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo() {
+    raiseFeatureLevel(2);
+    assertOnlyUnloadedTablesAreDropped();
+  }
+
+  private void assertOnlyUnloadedTablesAreDropped() {
     executeCommand(createRename(liveId, "old"));
     long loaderTxnId = term.getImage().idBlocks().get("c:1").getFirstTxnId();
     for (String name : List.of("live", "unloaded")) {
@@ -206,6 +254,24 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   @Test
   void temporaryPartitionExpiresByTimeoutInsteadOfClock() {
     raiseFeatureLevel(3);
+    long partitionId = assertTemporaryPartitionSurvivesClockSkew();
+
+    loop.runFor(Duration.ofSeconds(15));
+    assertThat(term.getImage().partitions()).doesNotContainKey(partitionId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "HISTORY-8: at level 2, a master whose clock is ahead drops an overwrite's partitions",
+      withExceptions = AssertionError.class)
+  void temporaryPartitionSurvivesClockSkewAtLevelTwo() {
+    raiseFeatureLevel(2);
+    var _ = assertTemporaryPartitionSurvivesClockSkew();
+  }
+
+  /** Returns the id of the partition, one second before its timeout. */
+  private long assertTemporaryPartitionSurvivesClockSkew() {
     Command.Builder addition = Command.newBuilder();
     addition
         .getAddPartitionsBuilder()
@@ -215,13 +281,12 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
         .getStagingBuilder()
         .setArea("overwrite")
         .setExpiryTimeMillis(-1)
-        .setTimeoutMillis(60_000);
+        .setTimeoutMillis(term.getImage().supports(Feature.STAGING_TIMEOUTS) ? 60_000 : 0);
     long partitionId = executeCommand(addition).getPartitionIds(0);
 
     loop.runFor(Duration.ofSeconds(59));
     assertThat(term.getImage().partitions()).containsKey(partitionId);
-    loop.runFor(Duration.ofSeconds(15));
-    assertThat(term.getImage().partitions()).doesNotContainKey(partitionId);
+    return partitionId;
   }
 
   @ParameterizedTest
@@ -280,6 +345,19 @@ class CatalogChangeRaceTest extends ActiveMasterTestBase {
   @Test
   void dropsTableThatIsCreatedAfterItsLoaderWasAborted() {
     raiseFeatureLevel(3);
+    assertTableOfAbortedLoaderIsDropped();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-18: below level 3, a table stays after a creation with an unknown outcome",
+      withExceptions = AssertionError.class)
+  void dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo() {
+    raiseFeatureLevel(2);
+    assertTableOfAbortedLoaderIsDropped();
+  }
+
+  private void assertTableOfAbortedLoaderIsDropped() {
     long loaderTxnId = createCommit().getTxnId();
     appendRecord(JournalRecord.newBuilder().setAbort(Abort.newBuilder().setTxnId(loaderTxnId)));
     Command.Builder creation = defineTable("late");

@@ -17,9 +17,11 @@ import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the master checks before it journals a commit, and what a hold of commits waits for. */
 class CommitCheckTest extends ActiveMasterTestBase {
@@ -27,15 +29,33 @@ class CommitCheckTest extends ActiveMasterTestBase {
   @ValueSource(ints = {1, 2, 3})
   void refusesDeletionOnlyAfterLoadIntoUnknownPartition(int level) {
     raiseFeatureLevel(level);
+    assertOnlyLoadIntoUnknownPartitionConflicts(this::createDeletion);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-8: a DELETE of an earlier release does not list the partitions that it knows",
+      withExceptions = AssertionError.class)
+  void refusesDeletionOfEarlierReleaseAfterLoadIntoUnknownPartition() {
+    raiseFeatureLevel(2);
+    assertOnlyLoadIntoUnknownPartitionConflicts(
+        () -> {
+          Commit.Builder deletion = createDeletion().clearMasterChecks();
+          deletion.getPartitionsBuilder(0).setDeletesKeys(true);
+          return deletion;
+        });
+  }
+
+  private void assertOnlyLoadIntoUnknownPartitionConflicts(Supplier<Commit.Builder> deletions) {
     recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
     long partitionId = addPartition("added", 1);
-    assertThat(executeCommit(createDeletion()).getState()).isEqualTo(TransactionState.COMMITTED);
+    assertThat(executeCommit(deletions.get()).getState()).isEqualTo(TransactionState.COMMITTED);
 
     Commit.Builder load = createCommit();
     load.addPartitionsBuilder().setPartitionId(partitionId);
     var _ = sendCommit(load);
 
-    assertThat(executeCommit(createDeletion()).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
+    assertThat(executeCommit(deletions.get()).getAbortCause()).isEqualTo(AbortCause.READ_CONFLICT);
   }
 
   @ParameterizedTest

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForcedRecoveryIdsTest {
   private static final long CLUSTER_ID = 7;
@@ -33,7 +34,11 @@ class ForcedRecoveryIdsTest {
 
   @Test
   void skipsForgottenIdsAndKeepsTheirReplicasAndRowsets() {
-    History history = forceRecovery(3, /* nodeEpoch= */ 1);
+    assertForgottenIdsAreSkipped(3);
+  }
+
+  private static void assertForgottenIdsAreSkipped(int featureLevel) {
+    History history = forceRecovery(featureLevel, /* nodeEpoch= */ 1);
 
     MetadataImage image = history.image();
     long forgottenTxnId = 1L << 40;
@@ -44,6 +49,14 @@ class ForcedRecoveryIdsTest {
     assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(100).build()))
         .isFalse();
     assertThat(history.isReplicaRetired(ReplicaInfo.newBuilder().setReplicaId(1).build())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-2: below level 3, an outdated disk of the same epoch issues ids twice",
+      withExceptions = AssertionError.class)
+  void skipsForgottenIdsAtLevelTwo() {
+    assertForgottenIdsAreSkipped(2);
   }
 
   @Test

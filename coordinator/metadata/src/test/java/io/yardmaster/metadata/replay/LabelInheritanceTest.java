@@ -31,6 +31,18 @@ class LabelInheritanceTest extends ReplayTestBase {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void keepsLabelAfterPredecessorReplacesThirdTable(int levelOfSwaps) {
+    assertLabelSurvivesRelease(levelOfSwaps, /* levelOfRelease= */ 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "JOURNAL-6: at level 2, CLEAN LABEL releases an inherited label whose rows are live",
+      withExceptions = AssertionError.class)
+  void keepsInheritedLabelAfterReleaseAtLevelTwo() {
+    assertLabelSurvivesRelease(/* levelOfSwaps= */ 2, /* levelOfRelease= */ 2);
+  }
+
+  private void assertLabelSurvivesRelease(int levelOfSwaps, int levelOfRelease) {
     raiseFeatureLevel(levelOfSwaps);
     rebuildTable("first");
     TransactionStatus load = loadTable("events");
@@ -39,7 +51,7 @@ class LabelInheritanceTest extends ReplayTestBase {
     swapTables("archive", "second");
     assertThat(getPresence(load, "events")).isEqualTo("PRESENT");
 
-    raiseFeatureLevel(3);
+    raiseFeatureLevel(levelOfRelease);
     for (String name : List.of("first", "second", "archive")) {
       dropTable(name, /* force= */ true);
     }
@@ -53,6 +65,19 @@ class LabelInheritanceTest extends ReplayTestBase {
   @Test
   void sharedStagingTableCarriesNoLabelToSecondTable() {
     raiseFeatureLevel(3);
+    assertSharedStagingTableCarriesNoLabel();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LEADS-2: at level 2, a shared staging table carries a label to a second table",
+      withExceptions = AssertionError.class)
+  void sharedStagingTableCarriesNoLabelToSecondTableAtLevelTwo() {
+    raiseFeatureLevel(2);
+    assertSharedStagingTableCarriesNoLabel();
+  }
+
+  private void assertSharedStagingTableCarriesNoLabel() {
     TransactionStatus load = loadTable("events");
     rebuildTable("staging");
     createTable("west");
@@ -144,6 +169,19 @@ class LabelInheritanceTest extends ReplayTestBase {
   @Test
   void overwrittenPartitionKeepsItsLabelsUntilTruncation() {
     raiseFeatureLevel(3);
+    assertOverwrittenPartitionKeepsItsLabels();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LEADS-5: at level 2, the labels of an overwritten partition count as removed",
+      withExceptions = AssertionError.class)
+  void overwrittenPartitionKeepsItsLabelsUntilTruncationAtLevelTwo() {
+    raiseFeatureLevel(2);
+    assertOverwrittenPartitionKeepsItsLabels();
+  }
+
+  private void assertOverwrittenPartitionKeepsItsLabels() {
     TransactionStatus load = loadTable("events");
     overwritePartition("events");
 
@@ -157,6 +195,19 @@ class LabelInheritanceTest extends ReplayTestBase {
   @Test
   void labelOfSharedTransactionFollowsItsOwnPartitions() {
     raiseFeatureLevel(3);
+    assertLabelsFollowTheirOwnPartitions();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "HISTORY-7: at level 2, a label has the partitions of its whole transaction",
+      withExceptions = AssertionError.class)
+  void labelOfSharedTransactionFollowsItsOwnPartitionsAtLevelTwo() {
+    raiseFeatureLevel(2);
+    assertLabelsFollowTheirOwnPartitions();
+  }
+
+  private void assertLabelsFollowTheirOwnPartitions() {
     Command.Builder addition = Command.newBuilder();
     addition.getAddPartitionsBuilder().setTableId(tableId).addPartitions(defineLessThan(90));
     long partitionId = execute(addition, 1).getPartitionIds(0);
