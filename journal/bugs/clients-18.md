@@ -8,3 +8,4 @@
 - **Test.** `AuthenticatorTest.endsLoginWithoutBarrierOnceItsPasswordTurnsOutReplaced`, and the long
   `AccountAccessTest.refusesSessionWithReplacedPassword`.
 - **Remains.** During the partition, the old password can still run the statements that need no master, such as `SELECT 1` and local listings.
+  No fix was tried: the coordinator cannot learn of the change, and refusing all logins without a master would lock out operators.

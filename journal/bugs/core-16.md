@@ -8,3 +8,4 @@
 - **Cost.** None.
 - **Test.** `PersistentFaultTest.spreadsBackupsOverAllNodesOfPartition`, which was not seen failing, and `placesNoBackupOnNearlyFullDisk`.
 - **Remains.** A backup stays on nodes of the load's first partition: it is never split, and rebalancing moves none.
+  No fix was tried: the load needs those nodes anyway, and a backup is temporary.

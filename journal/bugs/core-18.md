@@ -10,3 +10,4 @@
 - **Test.** `PersistentFaultTest.reportsCoordinatorThatLosesLargeReplies`: the alert, readiness, the peers' loads and health checks,
   and recovery. It sends no partial update, because simulated loads cannot read stored rows.
 - **Remains.** The fault is noticed only after it has delayed a call.
+  No fix was tried: the probe with a large reply is a refused scan, which an idle node would count as a failed fragment.

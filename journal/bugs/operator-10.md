@@ -7,3 +7,4 @@
 - **Cost.** Ids are larger.
 - **Test.** `RepeatedRecoveryTest.secondRecoveryAllocatesOtherIds`.
 - **Remains.** The ranges repeat after 128 recoveries from one manifest.
+  No fix was tried: `IdRanges` cycles through 256 ranges, two for each recovery, so that txn_ids stay exact as JSON numbers.

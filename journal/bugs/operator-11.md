@@ -7,3 +7,4 @@
 - **Cost.** A dropped or uncreated partition can get this risk too while nodes are down.
 - **Test.** `AdoptionRiskTest`.
 - **Remains.** A node that neither the manifest nor `--node` names is not considered.
+  No fix was tried: without the journal, those two are the only sources of node addresses.

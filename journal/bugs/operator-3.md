@@ -7,3 +7,4 @@
 - **Cost.** It needs access to the data directory, and a running storage node.
 - **Test.** `StaleExportTest`.
 - **Remains.** A snapshot that the coordinator writes meanwhile can fail the command, which must then be repeated.
+  No fix was tried: the command reads the files of another process, which does not retain them for it.

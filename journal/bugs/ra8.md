@@ -11,3 +11,4 @@
   the fix.
 - **Remains.** A partition whose turn falls into a change of master waits for the next pass. Sums of DOUBLE are not compared. The
   alert is kept in memory.
+  No fix was tried: a turn follows from the clock and no progress is stored, and compaction can round the DOUBLE sums of equal replicas differently.

@@ -7,3 +7,4 @@ Found by a review of the project's own journal and manual. No trigger is known.
 - **Cost:** One restart and copy of the journal.
 - **Test:** `MetadataDigestTest.stopsTheCoordinatorThatDiffersFromAMajority`.
 - **Remains:** It serves until the next digest, 30 s later while the journal grows. Without a majority, or between releases with different feature levels, there is only the alert. The digest still omits labels from before level 2, and outcomes, for [the same reasons](../metadata-digest.md).
+  No fix was tried for the delay: a digest hashes the whole image, so it is taken once in 30 s and not for each entry.

@@ -11,3 +11,4 @@ Found by a review of the project's own records. No trigger is known.
 **Test.** `CommitCheckTest.abortsCommitWhoseReplayWouldThrow`, with an invalid record in the label index.
 
 **What remains.** A defect that needs the effect of another record in flight.
+No fix was tried: `Term.previewRecord` replays on the committed state only, and no such defect is known.

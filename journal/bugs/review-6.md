@@ -14,3 +14,4 @@ really hold a plan while its client reads, so `expression_memory` stays reserved
 **Test.** `HeapExhaustionTest.admitsStatementBesideUnreadLongQuery`. The guarantee in `expression_memory` has no test of its own.
 
 **Remaining.** A long statement other than a query, and a query that precedes one in the same command, keep the full permit while they run.
+No fix was tried: only a query's syntax tree has a reservation of its own, so the permit must cover that of any other statement.

@@ -7,3 +7,4 @@
 - **Cost.** Ids are larger.
 - **Test.** `RepeatedRecoveryTest.secondRecoveryAllocatesOtherIds`.
 - **Remains.** The ranges repeat after 128 recoveries from one manifest.
+  No fix was tried, for the reason in [OPERATOR-10](operator-10.md).

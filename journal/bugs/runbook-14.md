@@ -7,3 +7,4 @@
 - **Cost.** One probe of each node. A recovery from an outdated copy needs `--allow-outdated`.
 - **Test.** `StaleExportTest`.
 - **Remains.** A later master that reached none of the answering nodes is not detected.
+  No fix was tried: only the silent nodes hold its epoch, and requiring every node would let a dead one block the export.

@@ -27,6 +27,7 @@ snapshots, and a new command. The estimate is deliberately high, so some DELETEs
 
 - Below level 3 only single and concurrent statements are bounded. Predicates from before the level was raised, an adoption or a recovery are not counted.
 - Statements that run at once on different coordinators do not see each other, and repair can move replicas onto a node at its limit.
+  No fix was tried: `PredicateBudget` keeps reservations in one coordinator's memory, and the master's repair does not read it.
 - An idle partition's share is freed only by overwriting it.
 
 **Test.** `DeletePredicateLimitTest`.

@@ -16,3 +16,4 @@ repeated is 1,920 MiB instead of 2 GiB.
 **Test:** `KafkaConnectorRouteTest.declaredLengthsOfSlowUploadsLeaveSpoolToOtherLoads`, and `SpoolSpaceTest` for the new class.
 
 **Remaining:** There is no share for each table or user. Loads still wait once others have really sent enough to fill the spool.
+No fix was tried: `SpoolSpace` has one counter, and is told neither the table nor the user.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.yardmaster.adoption.legacy.LegacyRow;
 import io.yardmaster.adoption.legacy.LegacyTable;
 import io.yardmaster.adoption.legacy.LegacyTransaction;
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -142,6 +145,38 @@ class AdoptionRiskTest {
     tablets.add(tablets.remove(0));
 
     assertFinding(editor, "(ERROR|RISK) .*'" + table.name() + "'");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "RB2: nodes cannot scan pre-committed rows, so an adopted pre-commit can wrap a sum",
+      withExceptions = AssertionError.class)
+  void adoptedPrecommitWrapsNoSum() throws IOException {
+    try (CutOverFixture adopted =
+        new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(3))) {
+      LegacyTable table = adopted.legacy.createTable("sums", KeyModel.AGGREGATE, 1, 1);
+      List<LegacyRow> rows = List.of(new LegacyRow(0, 1, Long.MAX_VALUE / 3 * 2));
+      LegacyTransaction load = adopted.stageRows(table, "visible", rows);
+      adopted.legacy.commitTransaction(load);
+      adopted.legacy.publishVersions(load, table.partitions(), ALL_NODES);
+      LegacyTransaction precommit = adopted.stageRows(table, "prepared", rows);
+      adopted.legacy.precommitTransaction(precommit);
+      adopted.adoptTier();
+
+      Polling.requireWithin(
+          CutOverFixture.TIMEOUT,
+          "the pre-commit to end",
+          () ->
+              adopted
+                  .getClient()
+                  .finishTwoPhaseLoad("freight", precommit.id(), "commit")
+                  .path("state")
+                  .asText()
+                  .matches("VISIBLE|ABORTED"));
+
+      assertThat(adopted.queryRows("sums").getFirst().amount()).isPositive();
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recovers from a backup that is older than an outage or a replacement of a node. */
 @Tag("long")
@@ -72,6 +74,43 @@ class ChangedNodeRecoveryTest {
     fixture.verifyRepair();
     assertThat(fixture.queryRows("scans")).isEqualTo(rows);
     assertThat(fixture.getClient().executeSql("SHOW BACKENDS")).hasSize(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-11: a recovery empties a partition on a node that nothing names",
+      withExceptions = AssertionError.class)
+  void refusesToEmptyAPartitionOnAnUnnamedNode() throws IOException {
+    fixture
+        .getClient()
+        .executeSql(
+            "CREATE TABLE freight.single (k INT) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')");
+    fixture.getClient().executeSql("DROP TABLE freight.scans FORCE");
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    fixture.getClient().executeSql("INSERT INTO freight.single VALUES (1)");
+    String nodeId =
+        fixture
+            .getClient()
+            .executeSql("SHOW TABLETS FROM freight.single")
+            .getFirst()
+            .get("BackendId");
+    // The result equals a backup from before the node was added and received the tablet.
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    editor
+        .lines()
+        .removeIf(
+            line ->
+                line.get("type").asText().equals("node") && line.get("id").asText().equals(nodeId));
+    String otherNodeId = editor.getLine("node", 0).get("id").asText();
+    editor.writeFile(manifestFile);
+    Files.writeString(
+        manifestFile,
+        Files.readString(manifestFile).replaceAll("\\b" + nodeId + "\\b", otherNodeId));
+    fixture.testCluster.replaceCoordinators();
+    fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+
+    assertThat(fixture.runCommand("adopt check --recover --manifest " + manifestFile).output())
+        .containsPattern("(ERROR|RISK) .*'single'");
   }
 
   @Test

@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each test gives a manifest partition values that exclude rows other than a tablet's first ones.
@@ -81,6 +83,24 @@ class HiddenRowAdoptionTest {
             line -> line.put("ddl", line.get("ddl").asText().replace("datetime(3)", "datetime")));
 
     assertThat(checkManifest(editor, "")).containsPattern("RISK WIDENED_COLUMN.*'times'");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "RB8: nodes store no column names, so two swapped columns of one definition pass",
+      withExceptions = AssertionError.class)
+  void reportsSwappedColumnsOfOneDefinition() throws IOException {
+    Stream.of(
+            "CREATE TABLE freight.swapped (k INT, width INT, height INT) DUPLICATE KEY(k) DISTRIBUTED BY HASH(k) BUCKETS 1 PROPERTIES ('replication_num' = '1')",
+            "INSERT INTO freight.swapped VALUES (1, 2, 3)")
+        .forEach(fixture.getClient()::executeSql);
+    ManifestEditor editor = exportManifest();
+    editor.lines().stream()
+        .filter(line -> line.path("ddl").asText().contains("`swapped`"))
+        .forEach(line -> line.withObjectProperty("column_ids").put("width", 2).put("height", 1));
+
+    assertThat(checkManifest(editor, "")).containsPattern("(ERROR|RISK) .*'swapped'");
   }
 
   private ManifestEditor exportManifest() throws IOException {

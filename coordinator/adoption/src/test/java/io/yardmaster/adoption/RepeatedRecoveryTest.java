@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Recovers a single coordinator from backups of unusual tables, and twice from the same one. */
 @Tag("long")
@@ -75,6 +77,26 @@ class RepeatedRecoveryTest {
         .satisfies(
             rows -> assertThat(rows).isEqualTo(List.of(Map.of("n", "0"))),
             _ -> assertThat(secondTxnId).isGreaterThan(firstTxnId));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-36: the type that an operator gives a later column is not checked",
+      withExceptions = AssertionFailedError.class)
+  void refusesALaterColumnWithAWrongType() throws IOException {
+    fixture.runCommand("export --output " + manifestFile).requireSuccess();
+    executeSql(
+        "ALTER TABLE freight.t ADD COLUMN salary BIGINT",
+        "INSERT INTO freight.t VALUES (1, 3, 77000)");
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    ObjectNode table = editor.getLine("table", 0);
+    table.put("ddl", table.get("ddl").asText().replaceFirst("\n\\)", ", salary DECIMAL(17,17))"));
+    table.put("next_column_id", 3).withObjectProperty("column_ids").put("salary", 2);
+    editor.writeFile(manifestFile);
+
+    ProgramResult result = recoverJournal();
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(1);
   }
 
   @Test

@@ -9,11 +9,25 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class SkippedColumnIdRecoveryTest {
   @Test
   void reportsALaterColumnWhoseIdFollowsAnEarlierRecovery() throws IOException {
+    assertThat(checkColumnAfterUnusedIds(5))
+        .containsPattern("RISK UNKNOWN_COLUMN.*column_id=\\d+0005 ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-37: the probe ends after 32 column ids that no load wrote",
+      withExceptions = AssertionError.class)
+  void reportsALaterColumnAfter32UnusedIds() throws IOException {
+    assertThat(checkColumnAfterUnusedIds(32)).contains("RISK UNKNOWN_COLUMN");
+  }
+
+  private static String checkColumnAfterUnusedIds(int unusedIdCount) throws IOException {
     try (CutOverFixture fixture =
         new CutOverFixture(TestCluster.builder().setCoordinatorCount(1).setNodeCount(1))) {
       fixture.adoptTier();
@@ -26,7 +40,7 @@ class SkippedColumnIdRecoveryTest {
       fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
       fixture.runCommand("adopt run --recover --manifest " + file).requireSuccess();
-      for (int index = 0; index < 5; index++) {
+      for (int index = 0; index < unusedIdCount; index++) {
         fixture.getClient().executeSql("ALTER TABLE freight.scans ADD COLUMN unused INT");
         fixture.getClient().executeSql("ALTER TABLE freight.scans DROP COLUMN unused");
       }
@@ -44,8 +58,7 @@ class SkippedColumnIdRecoveryTest {
       fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + file).requireSuccess();
 
-      assertThat(fixture.runCommand("adopt check --recover --manifest " + file).output())
-          .containsPattern("RISK UNKNOWN_COLUMN.*column_id=\\d+0005 ");
+      return fixture.runCommand("adopt check --recover --manifest " + file).output();
     }
   }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdRangesTest {
   @ParameterizedTest
@@ -28,5 +30,20 @@ class IdRangesTest {
       ranges.add(firstId / ids.getRangeSize());
     }
     assertThat(ranges).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OPERATOR-10, RUNBOOK-13: ids repeat after 128 recoveries from one manifest",
+      withExceptions = AssertionError.class)
+  void allocatesOtherIdsAfter128Recoveries() {
+    long firstEpoch = Epochs.getNextFenceEpoch(0);
+    long epoch = firstEpoch;
+    for (int index = 0; index < 128; index++) {
+      epoch = Epochs.getNextFenceEpoch(epoch);
+    }
+
+    assertThat(IdRanges.TRANSACTION.getFirstId(epoch, 1))
+        .isNotEqualTo(IdRanges.TRANSACTION.getFirstId(firstEpoch, 1));
   }
 }

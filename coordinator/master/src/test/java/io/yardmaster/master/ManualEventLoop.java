@@ -14,6 +14,7 @@ final class ManualEventLoop implements EventLoop {
       new TreeSet<>(
           Comparator.comparingLong(Timer::dueMillis).thenComparingLong(Timer::sequenceNumber));
   private long nowMillis;
+  private long wallClockOffsetMillis;
   private long nextSequenceNumber;
 
   /** Runs the tasks that are due within {@code duration}. */
@@ -25,6 +26,11 @@ final class ManualEventLoop implements EventLoop {
       timer.task().run();
     }
     nowMillis = endMillis;
+  }
+
+  /** Adds {@code offset} to {@link #currentTimeMillis} only. */
+  void shiftWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
   }
 
   long countTimersAfter(Duration delay) {
@@ -55,6 +61,6 @@ final class ManualEventLoop implements EventLoop {
 
   @Override
   public long currentTimeMillis() {
-    return nowMillis;
+    return nowMillis + wallClockOffsetMillis;
   }
 }

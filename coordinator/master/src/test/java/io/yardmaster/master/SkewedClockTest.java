@@ -16,9 +16,12 @@ import io.yardmaster.protocol.TypeKind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dynamic partitions under a master whose clock differs from those of the two other voters. */
 class SkewedClockTest extends ActiveMasterTestBase {
+  private boolean isOnlyVoter;
+
   @Override
   @SuppressWarnings("unchecked") // The proxy delegates to a journal of this type.
   MasterEnvironment createEnvironment() {
@@ -30,7 +33,7 @@ class SkewedClockTest extends ActiveMasterTestBase {
         Reflection.newProxy(
             MetadataJournal.class,
             (_, method, arguments) ->
-                method.getName().equals("getMembership")
+                method.getName().equals("getMembership") && !isOnlyVoter
                     ? membership
                     : method.invoke(stub.journal(), arguments));
     return new MasterEnvironment(
@@ -89,6 +92,21 @@ class SkewedClockTest extends ActiveMasterTestBase {
     reportClock("c:1", Duration.ofDays(30));
     loop.runFor(Duration.ofSeconds(6));
     assertThat(listPartitionNames()).containsExactly("p1970010105");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-14: an only voter has no second clock",
+      withExceptions = AssertionError.class)
+  void onlyVoterKeepsPartitionsAfterClockJump() {
+    isOnlyVoter = true;
+    executeCommand(defineDynamicTable());
+    String partitionName = listPartitionNames().getFirst();
+
+    loop.shiftWallClock(Duration.ofDays(30));
+    loop.runFor(Duration.ofSeconds(12));
+
+    assertThat(listPartitionNames()).contains(partitionName);
   }
 
   private void reportClock(String address, Duration sinceEpoch) {

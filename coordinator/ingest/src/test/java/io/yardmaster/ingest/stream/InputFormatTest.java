@@ -3,6 +3,7 @@ package io.yardmaster.ingest.stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads bodies with the fields id and note. Headers are written as "name:value name:value". */
 class InputFormatTest {
@@ -170,6 +172,16 @@ class InputFormatTest {
   void readsLz4RowsAfterEmptyBlock() throws IOException {
     assertThat(readLz4(LZ4_HEADER + LZ4_ROW + "0100000000".repeat(2) + LZ4_ROW + LZ4_END))
         .isEqualTo("1|a 1|a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "REVIEW-2: the decoder takes an empty uncompressed block for the end mark",
+      withExceptions = AssertionError.class)
+  void readsLz4RowsAfterEmptyUncompressedBlock() {
+    String body = LZ4_HEADER + LZ4_ROW + "00000080" + LZ4_ROW + LZ4_END;
+
+    assertThatCode(() -> assertThat(readLz4(body)).isEqualTo("1|a 1|a")).doesNotThrowAnyException();
   }
 
   @Test

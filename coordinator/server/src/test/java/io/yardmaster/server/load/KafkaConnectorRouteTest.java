@@ -33,11 +33,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaConnectorRouteTest {
   @AutoClose private static final ThreadEventLoop CLOCK = new ThreadEventLoop("memory-timers");
@@ -158,6 +160,31 @@ class KafkaConnectorRouteTest {
         uploadReply.complete(HttpReply.ofText(200, "Ended"));
       }
     }
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "WRITES-16: no table or user has a share of the spool",
+      withExceptions = AssertionError.class)
+  void repeatsLoadWhileOtherLoadsFillSpool(@TempDir Path spoolDirectory)
+      throws IOException, InterruptedException {
+    int bodyLength = 2 << 20;
+    SpoolSpace space = new SpoolSpace(128L * bodyLength);
+    for (int index = 0; index < 128; index++) {
+      var _ = space.tryAcquire(bodyLength, 0, bodyLength, Duration.ZERO);
+    }
+    KafkaConnectorRoute.AttemptFactory attempts =
+        (body, isRepeated) ->
+            _ -> {
+              var _ = body.openStream(Duration.ofSeconds(1), () -> {}).readAllBytes();
+              return HttpReply.ofText(isRepeated ? 200 : 503, isRepeated ? "Loaded" : "Refused")
+                  .toFuture();
+            };
+    var route = new KafkaConnectorRoute(markRepetitions(attempts), MEMORY, space, spoolDirectory);
+
+    assertThat(sendLoad(route, CONNECTOR_LABEL, "x".repeat(bodyLength), /* closesOutput= */ false))
+        .endsWith("Loaded");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.yardmaster.cli.cluster.CoordinatorClient;
 import io.yardmaster.cli.cluster.Member;
@@ -22,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Replaced passwords, revocations, and what an error reveals. */
 class AccountAccessTest {
@@ -48,6 +51,32 @@ class AccountAccessTest {
                 () -> connection.createStatement().execute("CREATE DATABASE after_rotation"));
 
         assertThat(refusal).hasMessageContaining("password");
+      }
+    }
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "CLIENTS-18: without a master, a coordinator checks logins against its own accounts",
+      withExceptions = AssertionError.class)
+  void partitionedCoordinatorRefusesReplacedPassword() {
+    try (TestCluster testCluster =
+        TestCluster.builder().setNodeCount(1).enableNetworkFaults().start()) {
+      List<Member> majority = new ArrayList<>(testCluster.getCluster().getCoordinators());
+      Member master = testCluster.getCluster().waitForMaster();
+      Member follower = majority.remove((majority.indexOf(master) + 1) % majority.size());
+      IssueDatabase database =
+          IssueDatabase.create(
+              master.client(), "CREATE USER $db IDENTIFIED BY 'leaked' DEFAULT ROLE 'admin'");
+      IssueDatabase isolated = database.withCoordinator(follower).withOwnUser("leaked");
+      isolated.executeSql("SHOW TABLES");
+      try (Fault _ = testCluster.getNetwork().blockBothWays(List.of(follower), majority)) {
+        database.executeSql("SET PASSWORD FOR $db = PASSWORD('rotated')");
+
+        Throwable refusal = catchThrowable(() -> isolated.client().executeSql("SELECT 1"));
+
+        assertThat(refusal).as("refusal").isNotNull();
       }
     }
   }
@@ -144,6 +173,32 @@ class AccountAccessTest {
     assertThat(database.withOwnUser("").sendLoad("revenue", "1," + Long.MAX_VALUE).toString())
         .contains("SUM column total")
         .doesNotContain("9223372036978232596");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "CLIENTS-8: whether a pre-commit overflows depends on the hidden sum",
+      withExceptions = AssertionFailedError.class)
+  void precommitStatusRevealsNoBoundOfStoredSum() {
+    IssueDatabase database =
+        IssueDatabase.create(
+            "CREATE TABLE revenue (k INT, total BIGINT SUM) AGGREGATE KEY(k)" + ONE_BUCKET,
+            "INSERT INTO revenue VALUES (1, 2000), (2, 10)",
+            "CREATE USER $db",
+            "GRANT LOAD_PRIV ON $db.revenue TO $db");
+    IssueDatabase loader = database.withOwnUser("");
+    long addend = Long.MAX_VALUE - 1000;
+
+    JsonNode largeSumReply = loader.sendLoad("revenue", "1," + addend, "two_phase_commit:true");
+    JsonNode smallSumReply = loader.sendLoad("revenue", "2," + addend, "two_phase_commit:true");
+    var _ =
+        database
+            .client()
+            .finishTwoPhaseLoad(database.name(), smallSumReply.path("TxnId").asLong(), "abort");
+
+    assertThat(largeSumReply.path("Status").asText())
+        .isEqualTo(smallSumReply.path("Status").asText());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.yardmaster.acceptance.sql;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.yardmaster.cli.cluster.CoordinatorClient;
@@ -9,6 +10,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.BatchCodec;
 import io.yardmaster.engine.vector.Vector;
 import io.yardmaster.protocol.AbortTransactionsRequest;
+import io.yardmaster.protocol.Aggregation;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.protocol.WriteItem;
@@ -21,9 +23,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class ConsistencyCheckTest {
   /** Too many for the journal, so that the load is staged on the nodes. */
@@ -35,6 +40,34 @@ class ConsistencyCheckTest {
   @Test
   void reportsAReplicaWithTheSameVersionAndRowCountButAnotherValue() throws IOException {
     createInconsistentTable();
+
+    List<Map<String, String>> findings = client.executeSql("ADMIN CHECK TABLE " + database + ".t");
+
+    assertThat(findings).extracting(row -> row.get("Status")).containsExactly("INCONSISTENT");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "RA8: the digest of a replica omits DOUBLE sums",
+      withExceptions = AssertionFailedError.class)
+  void reportsAReplicaWithAnotherDoubleSum() throws IOException {
+    List<Long> keys = LongStream.range(0, ROW_COUNT).boxed().toList();
+    createInconsistentTable(
+        "(n INT, total DOUBLE SUM) AGGREGATE KEY(n)",
+        keys.stream().map(key -> key + "\t1\n").collect(joining()),
+        List.of(
+            Column.newBuilder().setType(Types.INT).setNullable(true).build(),
+            Column.newBuilder()
+                .setColumnId(1)
+                .setType(Types.DOUBLE)
+                .setNullable(true)
+                .setAggregation(Aggregation.SUM)
+                .build()),
+        Batch.of(
+            ROW_COUNT,
+            Vector.of(Types.INT, keys.toArray()),
+            Vector.of(Types.DOUBLE, Collections.nCopies(ROW_COUNT, 1000.0).toArray())));
 
     List<Map<String, String>> findings = client.executeSql("ADMIN CHECK TABLE " + database + ".t");
 
@@ -71,17 +104,27 @@ class ConsistencyCheckTest {
   }
 
   private void createInconsistentTable() throws IOException {
-    client.executeSql("CREATE TABLE " + database + ".t (n INT) DISTRIBUTED BY HASH(n) BUCKETS 1");
+    createInconsistentTable(
+        "(n INT)",
+        "1\n".repeat(ROW_COUNT),
+        List.of(Column.newBuilder().setType(Types.INT).setNullable(true).build()),
+        Batch.of(ROW_COUNT, Vector.of(Types.INT, Collections.nCopies(ROW_COUNT, 2L).toArray())));
+  }
+
+  /** Two replicas get {@code body}, and the third gets {@code otherRows}. */
+  private void createInconsistentTable(
+      String schema, String body, List<Column> columns, Batch otherRows) throws IOException {
+    client.executeSql(
+        "CREATE TABLE %s.t %s DISTRIBUTED BY HASH(n) BUCKETS 1".formatted(database, schema));
     waitForAllReplicas("Version = 1");
     Map<String, String> replica =
         client.executeSql("SHOW TABLETS FROM " + database + ".t").getFirst();
     long txnId =
         client
-            .sendStreamLoad(
-                database, "t", Map.of("two_phase_commit", "true"), "1\n".repeat(ROW_COUNT))
+            .sendStreamLoad(database, "t", Map.of("two_phase_commit", "true"), body)
             .path("TxnId")
             .asLong();
-    stageOtherRows(replica, txnId);
+    stageOtherRows(replica, txnId, columns, otherRows);
     client.finishTwoPhaseLoad(database, txnId, "commit");
     waitForAllReplicas("Version = 2");
   }
@@ -92,7 +135,9 @@ class ConsistencyCheckTest {
   }
 
   /** Replaces what one replica has staged for {@code txnId}. */
-  private void stageOtherRows(Map<String, String> replica, long txnId) throws IOException {
+  private void stageOtherRows(
+      Map<String, String> replica, long txnId, List<Column> columns, Batch rows)
+      throws IOException {
     Map<String, String> node =
         client.executeSql("SHOW BACKENDS WHERE BackendId = " + replica.get("BackendId")).getFirst();
     waitForAllReplicas("VersionCount > " + replica.get("VersionCount"));
@@ -100,11 +145,7 @@ class ConsistencyCheckTest {
         WriteItem.newBuilder()
             .setTabletId(Long.parseLong(replica.get("TabletId")))
             .setReplicaId(Long.parseLong(replica.get("ReplicaId")))
-            .setBatch(
-                BatchCodec.encode(
-                    Batch.of(
-                        ROW_COUNT,
-                        Vector.of(Types.INT, Collections.nCopies(ROW_COUNT, 2L).toArray()))))
+            .setBatch(BatchCodec.encode(rows))
             .setLast(true)
             .setTotalRowCount(ROW_COUNT);
     try (NodeProbe probe = new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
@@ -113,10 +154,7 @@ class ConsistencyCheckTest {
           order.setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId)));
       probe.sendRead(
           order.setWriteRows(
-              WriteRowsRequest.newBuilder()
-                  .setTxnId(txnId)
-                  .addColumns(Column.newBuilder().setType(Types.INT).setNullable(true))
-                  .addItems(item)));
+              WriteRowsRequest.newBuilder().setTxnId(txnId).addAllColumns(columns).addItems(item)));
     }
   }
 

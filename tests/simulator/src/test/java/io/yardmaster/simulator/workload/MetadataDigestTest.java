@@ -11,6 +11,8 @@ import io.yardmaster.simulator.cluster.CoordinatorHost;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class MetadataDigestTest extends ScriptedFixture {
   @Test
@@ -26,11 +28,7 @@ class MetadataDigestTest extends ScriptedFixture {
 
   @Test
   void stopsTheCoordinatorThatDiffersFromAMajority() {
-    CoordinatorHost diverged =
-        cluster.getCoordinators().reversed().stream()
-            .filter(host -> !host.equals(cluster.getMaster()))
-            .findFirst()
-            .orElseThrow();
+    CoordinatorHost diverged = getFollower();
     applyUnjournaledEntry(diverged);
 
     scheduler.runFor(Duration.ofSeconds(30));
@@ -42,6 +40,20 @@ class MetadataDigestTest extends ScriptedFixture {
         .containsExactly(diverged);
     diverged.startIfDead();
     assertThat(loadInNextSampleInterval().getRepair().getAlertsList()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RB9: a diverged coordinator serves until the next digest",
+      withExceptions = AssertionFailedError.class)
+  void stopsDivergedCoordinatorBeforeNextSampleInterval() {
+    CoordinatorHost diverged = getFollower();
+    var _ = loadInNextSampleInterval();
+    applyUnjournaledEntry(diverged);
+    var _ = startLoad(getServices(), /* twoPhase= */ false);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(diverged.getProcess().isRunning()).as("isRunning").isFalse();
   }
 
   @Test
@@ -61,6 +73,13 @@ class MetadataDigestTest extends ScriptedFixture {
     follower.getProcess().kill();
     follower.startIfDead();
     assertThat(loadInNextSampleInterval().getRepair().getAlertsList()).isEmpty();
+  }
+
+  private CoordinatorHost getFollower() {
+    return cluster.getCoordinators().reversed().stream()
+        .filter(host -> !host.equals(cluster.getMaster()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void applyUnjournaledEntry(CoordinatorHost host) {

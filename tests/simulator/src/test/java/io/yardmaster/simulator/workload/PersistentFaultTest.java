@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads and repair make progress while a fault lasts, with one to five replicas. */
 class PersistentFaultTest extends ScriptedFixture {
@@ -118,6 +119,21 @@ class PersistentFaultTest extends ScriptedFixture {
     assertThat(getRepairStatus().getAlertsList()).isEmpty();
     assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
     assertPeersLoadBeside(affected, /* isHealthy= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-18: lost large replies are noticed only after they have delayed a call",
+      withExceptions = AssertionError.class)
+  void reportsIdleCoordinatorThatLosesLargeReplies() {
+    createTable(3, /* bucketCount= */ 1);
+    CoordinatorHost affected = cluster.getCoordinators().getLast();
+    voters.forEach(node -> limitMessageSize(node, affected));
+
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(getRepairStatus().getAlertsList())
+        .anyMatch(alert -> alert.contains(affected.getAddress()));
   }
 
   @ParameterizedTest
@@ -364,6 +380,23 @@ class PersistentFaultTest extends ScriptedFixture {
     assertThat(cluster.getCommittedImage().cluster().getPrecommitBackupsCount()).isEqualTo(30);
     assertThat(nodes.getFirst().getModel().getReplicas())
         .noneMatch(replica -> replica.getDefinition().getTableId() == PrecommitBackups.TABLE_ID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-16: a backup stays on the nodes of the load's first partition",
+      withExceptions = AssertionError.class)
+  void placesBackupOutsidePartitionWithNearlyFullDisk() {
+    createTable(3, /* bucketCount= */ 1);
+    var _ = addNode();
+    voters.getFirst().getModel().setDiskUsagePercent(99);
+    scheduler.runFor(SETTLE_TIME);
+
+    var _ = loadRow(/* twoPhase= */ true);
+
+    assertThat(voters.getFirst().getModel().getReplicas())
+        .extracting(replica -> replica.getDefinition().getTableId())
+        .doesNotContain(PrecommitBackups.TABLE_ID);
   }
 
   @Test
