@@ -20,4 +20,4 @@ That left a replica readable if its node compacted the rowset before repair saw 
 - **Remains.** Only the first fix covers a disk that returns before its replica is replaced
   (`replicasAreRetiredBeforeDiscardIsVisible` is expected to fail). Retiring the ids first is impossible: replay removes no replica
   before a voter has the discarded version. With fewer than three replicas, the replacement waits for a spare node.
-  A recovery forgets this mark. So does a failover below level 3, and that of a diverged replica at level 1: those levels have no record for them.
+  A recovery forgets this mark. A failover forgets it below level 3, and that of a diverged replica at level 1: those levels have no record for them.
