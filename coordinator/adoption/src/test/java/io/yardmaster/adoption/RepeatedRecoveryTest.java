@@ -70,7 +70,11 @@ class RepeatedRecoveryTest {
     executeSql(
         "ALTER TABLE freight.t ADD COLUMN salary INT",
         "INSERT INTO freight.t VALUES (1, 3, 77000)");
-    recoverJournal().requireSuccess();
+    assertThatThrownBy(() -> recoverJournal().requireSuccess())
+        .hasMessageContaining("Found 1 UNKNOWN_COLUMN");
+    fixture
+        .runCommand("adopt run --recover --accept UNKNOWN_COLUMN --manifest " + manifestFile)
+        .requireSuccess();
     executeSql("ALTER TABLE freight.t ADD COLUMN accidents INT");
 
     assertThat(fixture.getClient().executeSql("SELECT COUNT(accidents) AS n FROM freight.t"))
