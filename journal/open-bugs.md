@@ -56,6 +56,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | none |
 | [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | None recorded. | none |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
+| [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md) | With an outer filter on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | none |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
@@ -64,7 +65,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | None recorded. | none |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | None recorded. | none |
 | **Nodes and repair** | | | |
-| [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | none |
+| [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
+| [Cloned rowsets](bugs/cloned-rowsets.md) | Loads are refused for about a minute after two replicas of a young, busy tablet have moved. | No fix tried. | `loadsContinueWhileMajorityIsDecommissioned` |
 | [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | None recorded. | none |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
@@ -76,11 +78,12 @@ monitoring, and memory estimates that no run has shown to fail.
 | [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
+| [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
 | **Only with earlier levels, manifests or releases** | | | |
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit regains no lost copy, also before a final cut-over. | No call reads staged rows. | `keepsStagedPrecommitAtLevelTwo` |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | `waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup` |
 | [RE5](bugs/re5.md) | At level 1, a retry across a swap gets `LABEL_EXISTS`. | Replay must equal that of release 0.1.0. | `recognizesRetryAcrossSwapAtLevelOne` |
-| [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | Labels are released or described wrongly after DDL. | The fixes need level 3. | none |
-| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-10](bugs/writes-10.md), [WRITES-18](bugs/writes-18.md) | Parts of these bugs. | The fixes need a higher level. | none |
-| [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit state. | Released readers refuse unknown fields. | none |
-| [JOURNAL-8](bugs/journal-8.md), [LEADS-4](bugs/leads-4.md), [RA9](bugs/ra9.md), [WRITES-6](bugs/writes-6.md), [WRITES-8](bugs/writes-8.md) | Parts of these bugs. | The fixes need upgraded coordinators. | none |
+| [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | After swaps, `CLEAN LABEL` can release a live label, or a second table answers for it. A retry learns wrongly whether an overwrite, a truncation or a recovery has removed its rows. | The fixes need level 3. | `keepsInheritedLabelAfterReleaseAtLevelTwo`, `sharedStagingTableCarriesNoLabelToSecondTableAtLevelTwo`, `overwrittenPartitionKeepsItsLabelsUntilTruncationAtLevelTwo`, `labelOfSharedTransactionFollowsItsOwnPartitionsAtLevelTwo`, `VersionOneRecoveredStateTest` |
+| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-10](bugs/writes-10.md), [WRITES-18](bugs/writes-18.md) | A column's former name loads NULL. A dropped user's connection takes over a new account. An earlier master's quarantine stays. A wrong clock ends an overwrite. An interrupted `CREATE TABLE AS SELECT` leaves an empty table. A forced recovery reissues ids. A pre-commit from level 1 can commit into the recycle bin, or wrap a sum after a failover and a DELETE. | The fixes need a higher level. | `laterLoadReadsFormerNameAtLevelTwo`, `LevelTwoAccountTest`, `LevelTwoQuarantineTest`, `temporaryPartitionSurvivesClockSkewAtLevelTwo`, `dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo`, `dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo`, `skipsForgottenIdsAtLevelTwo`, `abortsPrecommitWhosePartitionAnEarlierReleaseDropped`, `refusesDeletionOfSumsThatOffsetLevelOnePrecommitAfterFailover` |
+| [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`, `refusesAVoterThatEndsBeforeABackupOfVersionTwo`; none for the range |
+| [JOURNAL-8](bugs/journal-8.md), [LEADS-4](bugs/leads-4.md), [RA9](bugs/ra9.md), [WRITES-6](bugs/writes-6.md), [WRITES-8](bugs/writes-8.md) | An earlier release's rebooted observer does not reveal an outdated voter. Its partial update can leave NULL in a NOT NULL column, its snapshot keeps discarded labels, its load commits across a swap, and its DELETE can remove half of a load. | The fixes need upgraded coordinators. | `snapshotOfEarlierReleaseOmitsDiscardedWrites`, `abortsCommitOfEarlierReleaseAfterSwap`, `refusesDeletionOfEarlierReleaseAfterLoadIntoUnknownPartition`; none for the first two |

@@ -7,5 +7,6 @@
 - **Cause.** Not found, nor whether it was in the driver or in the coordinator. Three runs each of commits 2786a892 and d9ba5001, with tablet
   counters, had no violation.
 - **Change.** `benchmark --output` now keeps every violation in `violation_details`.
-- **Remains.** The 192 commits after e8f391c were not bisected, the current code was not run with shared counters, and the three violations at 20,000
+- **Later code.** With shared counters, 60 s on commit bf1136f1 had no violation in 46,536 answers.
+- **Remains.** The 192 commits after e8f391c were not bisected, and the three violations at 20,000
   loads a minute were not tried.
