@@ -84,6 +84,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | `waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup` |
 | [RE5](bugs/re5.md) | At level 1, a retry across a swap gets `LABEL_EXISTS`. | Replay must equal that of release 0.1.0. | `recognizesRetryAcrossSwapAtLevelOne` |
 | [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | After swaps, `CLEAN LABEL` can release a live label, or a second table answers for it. A retry learns wrongly whether an overwrite, a truncation or a recovery has removed its rows. | The fixes need level 3. | `keepsInheritedLabelAfterReleaseAtLevelTwo`, `sharedStagingTableCarriesNoLabelToSecondTableAtLevelTwo`, `overwrittenPartitionKeepsItsLabelsUntilTruncationAtLevelTwo`, `labelOfSharedTransactionFollowsItsOwnPartitionsAtLevelTwo`, `VersionOneRecoveredStateTest` |
-| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-10](bugs/writes-10.md), [WRITES-18](bugs/writes-18.md) | A column's former name loads NULL. A dropped user's connection takes over a new account. An earlier master's quarantine stays. A wrong clock ends an overwrite. An interrupted `CREATE TABLE AS SELECT` leaves an empty table. A forced recovery reissues ids. A pre-commit from level 1 can commit into the recycle bin, or wrap a sum after a failover and a DELETE. | The fixes need a higher level. | `laterLoadReadsFormerNameAtLevelTwo`, `LevelTwoAccountTest`, `LevelTwoQuarantineTest`, `temporaryPartitionSurvivesClockSkewAtLevelTwo`, `dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo`, `dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo`, `skipsForgottenIdsAtLevelTwo`, `abortsPrecommitWhosePartitionAnEarlierReleaseDropped`, `refusesDeletionOfSumsThatOffsetLevelOnePrecommitAfterFailover` |
+| [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-18](bugs/writes-18.md) | A column's former name loads NULL. A dropped user's connection takes over a new account. An earlier master's quarantine stays. A wrong clock ends an overwrite. An interrupted `CREATE TABLE AS SELECT` leaves an empty table. A forced recovery reissues ids. A pre-commit from level 1 can commit into the recycle bin. | The fixes need a higher level. | `laterLoadReadsFormerNameAtLevelTwo`, `LevelTwoAccountTest`, `LevelTwoQuarantineTest`, `temporaryPartitionSurvivesClockSkewAtLevelTwo`, `dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo`, `dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo`, `skipsForgottenIdsAtLevelTwo`, `abortsPrecommitWhosePartitionAnEarlierReleaseDropped` |
 | [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`, `refusesAVoterThatEndsBeforeABackupOfVersionTwo`; none for the range |
 | [JOURNAL-8](bugs/journal-8.md), [LEADS-4](bugs/leads-4.md), [RA9](bugs/ra9.md), [WRITES-6](bugs/writes-6.md), [WRITES-8](bugs/writes-8.md) | An earlier release's rebooted observer does not reveal an outdated voter. Its partial update can leave NULL in a NOT NULL column, its snapshot keeps discarded labels, its load commits across a swap, and its DELETE can remove half of a load. | The fixes need upgraded coordinators. | `snapshotOfEarlierReleaseOmitsDiscardedWrites`, `abortsCommitOfEarlierReleaseAfterSwap`, `refusesDeletionOfEarlierReleaseAfterLoadIntoUnknownPartition`; none for the first two |

@@ -12,4 +12,5 @@ At levels 1 and 2, the master does (`UnjournaledConflictsTest`).
 
 **Test.** `SumBoundReplayTest.refusesDeletionOfSumsThatOffsetPrecommittedRows`.
 
-**What remains.** A pre-commit from level 1 after a failover, whose sums the new master does not know.
+**After a failover.** A new master does not know the sums of a pre-commit from level 1 or from an adoption. It assumes the worst, and refuses
+deletions in its partitions, as it does loads ([RB2](rb2.md)). Test: `refusesDeletionOfSumsThatOffsetLevelOnePrecommitAfterFailover`.

@@ -13,7 +13,6 @@ import io.yardmaster.protocol.KeyModel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conflicts of writes whose journal records lack the fields by which replay would decide. */
 class UnjournaledConflictsTest extends ActiveMasterTestBase {
@@ -124,9 +123,6 @@ class UnjournaledConflictsTest extends ActiveMasterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRITES-10: a new master does not know the sums of a pre-commit from level 1",
-      withExceptions = AssertionError.class)
   void refusesDeletionOfSumsThatOffsetLevelOnePrecommitAfterFailover() {
     recreateLiveTable(KeyModel.AGGREGATE, Column.newBuilder().setAggregation(Aggregation.SUM));
     assertAccepted(describeReadSums(createPrecommit(), 0.6, 1.2));

@@ -152,9 +152,7 @@ final class UnjournaledConflicts {
 
   private static boolean needsStoredRows(PendingWrite pending) {
     PartitionWrite write = pending.write();
-    return pending.isPrecommit()
-        && (write.getKeysReadIndex() > 0
-            || (write.getSumBound() >= 1 && write.getSumBound() != UNKNOWN_BOUND));
+    return pending.isPrecommit() && (write.getKeysReadIndex() > 0 || write.getSumBound() >= 1);
   }
 
   private Optional<String> findSumConflict(Commit commit, PartitionWrite write) {
