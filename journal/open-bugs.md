@@ -1,7 +1,7 @@
 # Open bugs
 
 What remains of the bugs in [bugs/](bugs), whose files have the details. Each named test is marked `@ExpectedToFail`.
-"None recorded" means that the file gives neither an attempt nor a reason. The table omits deliberate behavior, gaps in
+The table omits deliberate behavior, gaps in
 monitoring, and memory estimates that no run has shown to fail.
 
 | Id | What remains | Attempt or reason | Test |
@@ -13,67 +13,67 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
 | [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
-| [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | None recorded. | none |
-| [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | None recorded. | none |
+| [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | No fix tried: a digest hashes the whole image. | `stopsDivergedCoordinatorBeforeNextSampleInterval` |
+| [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | No fix tried: the preview has only the committed state, and no such defect is known. | none |
 | [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
 | [JOURNAL-11](bugs/journal-11.md) | The first voter of a grown cluster repairs a damaged snapshot only once another reaches it. | It cannot know of them. | none |
-| [CORE-14](bugs/core-14.md) | The wrong clock of an only voter drops dynamic partitions early. | There is no second clock. | none |
+| [CORE-14](bugs/core-14.md) | The wrong clock of an only voter drops dynamic partitions early. | There is no second clock. | `onlyVoterKeepsPartitionsAfterClockJump` |
 | **Recovery and cut-over** | | | |
 | [RA5](bugs/ra5.md), RB7, RD2 | A recovery loses later labels, pre-commits, accounts and definitions. | No fix is possible: the nodes hold no trace. | `laterLabelStaysTaken`, `laterPrecommitIsKept`, `laterRevocationIsKept` |
 | [OPERATOR-17](bugs/operator-17.md) | A recovery restores a shorter retention that drops nothing yet. | As for RA5. | `laterRetentionIsKept` |
 | [OPERATOR-24](bugs/operator-24.md) | A survivor that missed only DDL passes for current. | As for RA5. | `refusesAVoterThatMissedOnlyDefinitions` |
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
-| [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | None recorded. | none |
+| [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | No fix tried: nothing else names a node, and requiring all would let a dead one block the export. | `refusesToEmptyAPartitionOnAnUnnamedNode` |
 | [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | none |
 | [OPERATOR-32](bugs/operator-32.md) | Of the replaced copies of a table in the recycle bin, only the last 8 keep inherited labels in an export. | All of them would need a new manifest format. | `exportsLabelForEveryRecycledSuccessor` |
-| [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | none |
-| [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | none |
-| [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | None recorded. | none |
-| [OPERATOR-3](bugs/operator-3.md) | A concurrent snapshot can fail `export --allow-stale`. | None recorded. | none |
+| [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | `refusesALaterColumnWithAWrongType` |
+| [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | `reportsALaterColumnAfter32UnusedIds` |
+| [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | No fix tried: the cycle keeps txn_ids exact as JSON numbers. | `allocatesOtherIdsAfter128Recoveries` |
+| [OPERATOR-3](bugs/operator-3.md) | A concurrent snapshot can fail `export --allow-stale`. | No fix tried: the command reads another process's files, and can be repeated. | none |
 | [RUNBOOK-5](bugs/runbook-5.md) | An adoption accepts a wrong ascending bucket order of pre-committed rows. | No fix is possible: no call reads staged rows. | `reportsAWrongAscendingBucketOrderOfPrecommittedRows` |
-| [RB8](bugs/rb8.md) | An adoption accepts missing labels, and two swapped columns of one definition. | No fix is possible: the nodes hold neither labels nor names. | none |
+| [RB8](bugs/rb8.md) | An adoption accepts missing labels, and two swapped columns of one definition. | No fix is possible: the nodes hold neither labels nor names. | `reportsSwappedColumnsOfOneDefinition` |
 | [RUNBOOK-6](bugs/runbook-6.md) | Without `bootstrap_for_adoption`, a cluster is ready before its adoption. | No fix is possible: it equals a new cluster. | `isNotReadyBeforeAdoptionWithDefaultSettings` |
 | **Writes** | | | |
 | [RA1](bugs/ra1.md), [RE4](bugs/re4.md) | Connectors lose or repeat a batch by themselves. | They discard the buffer, or send a new label. | none |
 | [CLIENTS-5](bugs/clients-5.md) | A load whose sender has gone can still commit. | A sender that vanishes without a close is not noticed. | none |
 | [CLIENTS-27](bugs/clients-27.md) | An unquoted final CR is read as part of the line end. | No fix is possible: the bytes are equal. | `storesUnquotedFinalCarriageReturn` |
-| [CLIENTS-3](bugs/clients-3.md) | Question marks that a client substitutes in a header are accepted. | They look like intended ones. | none |
-| [CLIENTS-35](bugs/clients-35.md) | A delete marker that only a skipped header line names is ignored. | That line names no fields. | none |
-| [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | none |
+| [CLIENTS-3](bugs/clients-3.md) | Question marks that a client substitutes in a header are accepted. | They look like intended ones. | `dropsNoRowForLiteralThatClientEncodedWithQuestionMarks` |
+| [CLIENTS-35](bugs/clients-35.md) | A delete marker that only a skipped header line names is ignored. | That line names no fields. | `storesNoRowWithDeleteMarkerOfSkippedHeaderLine` |
+| [RB2](bugs/rb2.md) | A pre-commit from release 0.1.0 or a previous coordinator can wrap a sum. | No fix is possible: no call reads staged rows. | `adoptedPrecommitWrapsNoSum` |
 | [RC3](bugs/rc3.md) | A partial update whose keys exceed its memory conflicts with loads of other keys. | A check against deltas was built and removed. | `commitsLargePartialUpdateBesideLoadOfOtherKey` |
 | [RC4](bugs/rc4.md) | So does an UPDATE or DELETE that reads the changed partitions for over 2 s. | As for RC3. | `updatesSlowPartitionBesideLoadsOfOtherKeys` |
 | [delete-list-conflict](bugs/delete-list-conflict.md) | RC4's limit also applies to a DELETE with a long list. | As for RC3. | none |
 | [RC5](bugs/rc5.md) | A pre-commit conflicts with other keys above 65,536 keys, or if the values together exceed a sum's type. | Key hashes for sums were not tried. | `addsSumOfOtherKeyBesidePrecommit` |
-| [WRITES-1](bugs/writes-1.md) | Concurrent statements on several coordinators, and repair, can exceed a node's budget of delete predicates. | None recorded. | none |
-| [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | none |
-| [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | None recorded. | none |
-| [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | none |
+| [WRITES-1](bugs/writes-1.md) | Concurrent statements on several coordinators, and repair, can exceed a node's budget of delete predicates. | No fix tried: each coordinator reserves in its own memory, and repair does not read the budget. | none |
+| [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | `reportsRowCountOfEarlierAttempt` |
+| [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | No fix tried: the spool knows neither tables nor users. | `repeatsLoadWhileOtherLoadsFillSpool` |
+| [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | `readsLz4RowsAfterEmptyUncompressedBlock` |
 | [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | none |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
 | [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
 | [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | none |
-| [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | None recorded. | none |
+| [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | none |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
 | [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md) | With an outer filter on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | none |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
-| [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | none |
-| [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | None recorded. | none |
-| [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | None recorded. | none |
-| [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | None recorded. | none |
+| [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | `precommitStatusRevealsNoBoundOfStoredSum` |
+| [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | No fix tried: refusing all logins without a master would lock out operators. | `partitionedCoordinatorRefusesReplacedPassword` |
+| [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | none |
+| [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | **Nodes and repair** | | | |
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
 | [Cloned rowsets](bugs/cloned-rowsets.md) | Loads are refused for about a minute after two replicas of a young, busy tablet have moved. | No fix tried. | `loadsContinueWhileMajorityIsDecommissioned` |
-| [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | None recorded. | none |
+| [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | No fix tried: no progress is stored, and compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
 | [RC13](bugs/rc13.md) | Compaction takes the space that is left for loads. | Two policies failed; the frozen node decides. | `acceptsLoadsWhileLiveRowsFitTheDisk` |
 | [CORE-7](bugs/core-7.md) | Loads can take a small disk above its watermark until it is relieved. | The later size of a partition is unknown. | none |
-| [CORE-16](bugs/core-16.md) | The backup of a pre-commit is never split or rebalanced. | None recorded. | none |
-| [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | None recorded. | none |
+| [CORE-16](bugs/core-16.md) | The backup of a pre-commit is never split or rebalanced. | No fix tried: a backup is temporary. | `placesBackupOutsidePartitionWithNearlyFullDisk` |
+| [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | No fix tried: nodes count each large probe as a failed fragment. | `reportsIdleCoordinatorThatLosesLargeReplies` |
 | [CORE-20](bugs/core-20.md) | A node that cannot take a replica can still set the disk limit for its move. | Only read. | none |
 | [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
