@@ -64,6 +64,9 @@ final class OuterKeyFilters {
   }
 
   private static boolean comparesWithConstants(Expr conjunct, int index) {
+    if (conjunct instanceof Expr.Call call && Set.of("or", "and").contains(call.function())) {
+      return call.arguments().stream().allMatch(operand -> comparesWithConstants(operand, index));
+    }
     return conjunct instanceof Expr.Call call
         && COMPARISONS.contains(call.function())
         && Expressions.hasColumns(call)
