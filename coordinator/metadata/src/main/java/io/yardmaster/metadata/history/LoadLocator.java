@@ -41,6 +41,7 @@ public final class LoadLocator {
   private final History history;
   private final Catalog catalog;
   private final Map<Long, NavigableMap<Long, TableLineage>> lineagesByTableId = new HashMap<>();
+  private final Map<Long, Boolean> isLoadedByTableId = new HashMap<>();
   private final Supplier<Map<Long, List<Table>>> tablesByLineageId =
       Suppliers.memoize(() -> indexSuccessors(/* isRecycled= */ false, Table::id));
   private final Supplier<Map<Long, List<Table>>> recycledTablesByLineageId =
@@ -221,6 +222,10 @@ public final class LoadLocator {
   }
 
   private boolean hasLoadedPartition(Table table) {
+    return isLoadedByTableId.computeIfAbsent(table.id(), _ -> scanForLoadedPartition(table));
+  }
+
+  private boolean scanForLoadedPartition(Table table) {
     return catalog.tables().getOrDefault(table.id(), table).partitions().getEntries().stream()
         .flatMap(entry -> Stream.ofNullable(history.image().partitions().get(entry.id())))
         .anyMatch(partition -> partition.committedVersion() > Partition.INITIAL_VERSION);
