@@ -56,7 +56,8 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | none |
 | [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | none |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
-| [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md) | With an outer filter on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | none |
+| [SQL-32](bugs/sql-32.md) | A cheap string expression over a correlated CTE is refused as too costly. | No fix tried. | none; the long `GeneratedQueryTest` fails |
+| [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md), [SQL-31](bugs/sql-31.md) | With an outer filter by `<=>`, or on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | none |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
@@ -76,6 +77,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | No fix tried: nodes count each large probe as a failed fragment. | `reportsIdleCoordinatorThatLosesLargeReplies` |
 | [CORE-20](bugs/core-20.md) | A node that cannot take a replica can still set the disk limit for its move. | Only read. | none |
 | [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
+| [CORE-23](bugs/core-23.md) | A coordinator that reaches no node stays ready if every other one misses a node too. | The alternative can make all unready. | `coordinatorWithoutRouteIsUnreadyIfOthersMissOneNode` |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |

@@ -196,6 +196,27 @@ class PersistentFaultTest extends ScriptedFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "CORE-23: a coordinator is unready only beside one that reaches every node",
+      withExceptions = AssertionError.class)
+  void coordinatorWithoutRouteIsUnreadyIfOthersMissOneNode() {
+    createLoadedTable(3);
+    cluster.getCoordinators().forEach(peer -> limitMessageSize(peer, voters.getFirst()));
+    CoordinatorHost follower =
+        cluster.getCoordinators().stream()
+            .filter(
+                peer ->
+                    !peer.getAddress()
+                        .equals(cluster.getCommittedImage().cluster().getMasterAddress()))
+            .findFirst()
+            .orElseThrow();
+    var _ = blockLinks(follower, voters);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(isIsolated(follower)).isTrue();
+  }
+
+  @Test
   void loadsBesideCoordinatorWithoutRouteToNodes() {
     createLoadedTable(3);
     for (CoordinatorHost isolated : cluster.getCoordinators()) {
