@@ -13,6 +13,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
 | [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
+| [JOURNAL-17](bugs/journal-17.md) | A coordinator once exited with a log error after a change of master. | No fix tried. | none |
 | [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | No fix tried: a digest hashes the whole image. | `stopsDivergedCoordinatorBeforeNextSampleInterval` |
 | [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | No fix tried: the preview has only the committed state, and no such defect is known. | none |
 | [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
@@ -78,6 +79,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-20](bugs/core-20.md) | A node that cannot take a replica can still set the disk limit for its move. | Only read. | none |
 | [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
 | [CORE-23](bugs/core-23.md) | A coordinator that reaches no node stays ready if every other one misses a node too. | The alternative can make all unready. | `coordinatorWithoutRouteIsUnreadyIfOthersMissOneNode` |
+| [CORE-24](bugs/core-24.md) | A full node is not always relieved if all disks are above the watermark. | No fix tried. | none |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |

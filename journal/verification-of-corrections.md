@@ -6,25 +6,25 @@ All runs were on a 32-core VM, most of them side by side. The [soak](bugs/rc17.m
 |---|---|---|
 | 31,000 simulator seeds, from 310,001 and from 320,001 | fe90d420 | No violation. |
 | Power loss of three voters and nine nodes at once, three times, under 32 senders. Twice the watermarks were deleted too. | d9ba5001 | Ready after 9 s without an operator. All 8,003 loads were stored once, including 312 open pre-commits, 32 of them staged. |
-| The promise check | d9ba5001 | 13 of 14 parts passed; `refusals` found [CORE-19](bugs/core-19.md). |
-| `random-faults` on `customer`, 360 s, seed 3201 | d9ba5001 | **No verdict**, see below. |
-
-## 300 nodes under faults
-
-The cluster recovered after each of 38 faults. During the final fencing check, the two running voters reached neither each other nor the
-nodes for 54 s, and loads stayed refused. The driver then reached its limit of 20,000 descriptors, so the answers were never checked.
-All of those links pass through the driver's proxy, which looks up the owner of every new connection once a rule needs it. We suspect that proxy,
-but have not shown it.
+| 65,000 simulator seeds | 3a1c4d0c, bfe6e318, 1f4afaa2 | No violation. |
+| 10,000 simulator seeds, from 600,001 | de79b371 | No violation. |
+| `random-faults` on `customer`, 360 s, seed 3201, after [a fix of the proxy](bugs/fault-proxy-lookup.md) | bf1136f1 | 41 faults, 25,128 loads and 280,842 answers, with no violation. |
+| The same with seed 4301 and 20 two-phase writers | de79b371 | No violation. |
+| Upgrades from both releases under checked traffic, going back, and their old backups | de79b371 | Passed. |
+| The promise check | 168e2867 | 13 of 14 parts passed. In `refusals`, an unplanned election published a load before the check could block it. |
+| The promise check | de79b371 | 13 of 14 parts passed; `cached-answers` found [JOURNAL-17](bugs/journal-17.md). |
+| The first testers' 114 scripts | de79b371 | 110 passed. [RUNBOOK-6](bugs/runbook-6.md) and [CORE-24](bugs/core-24.md) showed. One needs a download, and one `--accept UNKNOWN_COLUMN`; given those, both passed on earlier commits. |
+| The long tests, with scenarios at a tenth of their size | From 3a1c4d0c to 1f4afaa2 | Passed, except for [SQL-32](bugs/sql-32.md). `RepeatedRecoveryTest` first had to expect `UNKNOWN_COLUMN`. |
 
 ## What the corrections cost
 
 `benchmark --profile customer --seconds 40 --warm-up-seconds 60 --seed 3301`, three alternating runs on an otherwise idle machine, with no violation.
 Nothing was tuned or profiled. The backups of staged pre-commits are not part of this traffic, and their latency was not measured.
+In an earlier comparison, d9ba5001 used 2.8 to 3.0 coordinator cores instead of 2.6 to 2.8.
 
-| | 2786a892 | d9ba5001 |
+| | 2786a892 | de79b371 |
 |---|---|---|
-| Load p50, ms | 19.4, 20.2, 19.7 | 21.8, 20.2, 21.8 |
-| Load p99 | 47, 54, 60 | 58, 50, 55 |
-| Query p50 | 3.9, 4.0, 3.9 | 4.4, 3.9, 4.2 |
-| Query p99 | 15.4, 16.7, 15.3 | 18.6, 16.2, 17.9 |
-| Coordinator cores | 2.6, 2.8, 2.6 | 3.0, 2.8, 2.9 |
+| Load p50, ms | 20.2, 19.6, 19.6 | 22.0, 20.2, 21.6 |
+| Load p99 | 47, 47, 54 | 57, 52, 59 |
+| Query p50 | 3.9, 3.8, 3.9 | 4.1, 3.9, 4.2 |
+| Query p99 | 15.3, 16.7, 16.5 | 17.3, 15.4, 17.5 |
