@@ -13,7 +13,6 @@ monitoring, and memory estimates that no run has shown to fail.
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
 | [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
-| [JOURNAL-17](bugs/journal-17.md) | A coordinator once exited with a log error after a change of master. | No fix tried. | none |
 | [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | No fix tried: a digest hashes the whole image. | `stopsDivergedCoordinatorBeforeNextSampleInterval` |
 | [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | No fix tried: the preview has only the committed state, and no such defect is known. | none |
 | [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |

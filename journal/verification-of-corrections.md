@@ -12,7 +12,9 @@ All runs were on a 32-core VM, most of them side by side. The [soak](bugs/rc17.m
 | The same with seed 4301 and 20 two-phase writers | de79b371 | No violation. |
 | Upgrades from both releases under checked traffic, going back, and their old backups | de79b371 | Passed. |
 | The promise check | 168e2867 | 13 of 14 parts passed. In `refusals`, an unplanned election published a load before the check could block it. |
-| The promise check | de79b371 | 13 of 14 parts passed; `cached-answers` found [JOURNAL-17](bugs/journal-17.md). |
+| The promise check | de79b371 | 13 of 14 parts passed. In `cached-answers`, a coordinator stopped because its watermark directory had vanished: four runs with the same port had shared it by mistake. That part was not repeated. |
+| The testers' checkers | de79b371 | 15 of 16 runs passed. With five voters, a coordinator's port once stayed closed after a restart. That run shared its watermark paths with others too, but its logs were not kept. A second run passed. |
+| One more such power loss, with deleted watermarks | de79b371 | Ready after 9 s. All 2,387 loads were stored once, including 96 open pre-commits. |
 | The first testers' 114 scripts | de79b371 | 110 passed. [RUNBOOK-6](bugs/runbook-6.md) and [CORE-24](bugs/core-24.md) showed. One needs a download, and one `--accept UNKNOWN_COLUMN`; given those, both passed on earlier commits. |
 | The long tests, with scenarios at a tenth of their size | From 3a1c4d0c to 1f4afaa2 | Passed, except for [SQL-32](bugs/sql-32.md). `RepeatedRecoveryTest` first had to expect `UNKNOWN_COLUMN`. |
 
