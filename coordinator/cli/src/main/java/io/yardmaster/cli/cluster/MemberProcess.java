@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberProcess {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Member member;
   private volatile @Nullable Process child;
@@ -90,8 +91,15 @@ public final class MemberProcess {
     Polling.requireWithin(EXIT_TIMEOUT, member + " to exit", () -> !isRunning());
   }
 
+  /**
+   * Sends SIGSTOP and, with Linux's /proc, waits for the stop. All threads keep running until the
+   * one that receives the signal is scheduled.
+   */
   public void pause() {
     sendSignal("STOP", List.of(this));
+    if (Files.exists(Path.of("/proc/self/status"))) {
+      Polling.requireWithin(PAUSE_TIMEOUT, member + " to stop", () -> isPaused() || !isRunning());
+    }
   }
 
   public void resume() {
