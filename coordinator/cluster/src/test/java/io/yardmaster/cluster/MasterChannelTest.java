@@ -84,7 +84,9 @@ class MasterChannelTest {
     return attempt;
   }
 
+  /** Waits for the outcome, which the event loop completes if it has sent the attempt. */
   private ErrorCode getErrorCode() {
+    outcome.exceptionally(_ -> Outcome.getDefaultInstance()).join();
     return YardmasterException.from(outcome.exceptionNow()).getCode();
   }
 }
