@@ -28,8 +28,8 @@ public interface ClusterHealth {
   }
 
   /**
-   * Returns whether another coordinator reaches all live nodes, while {@link #getUnreachableNodes}
-   * has most of them or leaves a tablet without a majority.
+   * Returns whether {@link #getUnreachableNodes} has most live nodes or leaves a tablet without a
+   * majority, while neither holds for another coordinator.
    */
   default boolean isIsolatedFromNodes() {
     return false;

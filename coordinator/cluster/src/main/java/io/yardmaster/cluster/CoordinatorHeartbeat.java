@@ -141,6 +141,7 @@ public final class CoordinatorHeartbeat implements ClusterHealth {
             .setTimeMillis(loop.currentTimeMillis())
             .setReachesDeadNodes(!reachedDeadNodeIds.isEmpty())
             .setMissesLiveNodes(!getUnreachableNodes().isEmpty())
+            .setReachesMajorities(reachability.reachesMajorities())
             .setServing(isServing.getAsBoolean() && !isIsolatedFromNodes());
     if (metadata.getImage().supports(Feature.COORDINATOR_ALERTS)) {
       request.setAlert(describeAlerts());

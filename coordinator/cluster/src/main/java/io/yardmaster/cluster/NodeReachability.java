@@ -61,6 +61,7 @@ final class NodeReachability {
 
   private volatile List<String> unreachableAddresses = List.of();
   private volatile boolean isolated;
+  private volatile boolean reachesMajorities = true;
   private int nextNodeIndex;
 
   NodeReachability(
@@ -85,6 +86,11 @@ final class NodeReachability {
   /** See {@link ClusterHealth#isIsolatedFromNodes}. */
   boolean isIsolated() {
     return isolated;
+  }
+
+  /** Returns whether at least half of the live nodes answer, and a majority of each tablet's. */
+  boolean reachesMajorities() {
+    return reachesMajorities;
   }
 
   CompletableFuture<Reply> sendProbe(MetadataImage image, long nodeId) {
@@ -177,22 +183,23 @@ final class NodeReachability {
         nodeIds.add(node.getNodeId());
       }
     }
-    // After one more round, the status shows whether this coordinator is the only one affected.
-    boolean isLasting = !nodeIds.isEmpty() && !unreachableAddresses.isEmpty();
     unreachableAddresses =
         nodeIds.longStream().mapToObj(nodeId -> image.getNode(nodeId).getAddress()).toList();
-    isolated =
-        isLasting
-            && hasFullyConnectedPeer()
-            && (nodeIds.size() * 2 > liveNodeCount
-                || image.partitions().values().stream()
-                    .anyMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
+    boolean reachedMajorities = reachesMajorities;
+    reachesMajorities =
+        nodeIds.isEmpty()
+            || (nodeIds.size() * 2 <= liveNodeCount
+                && image.partitions().values().stream()
+                    .noneMatch(partition -> lacksMajority(partition.layout(), nodeIds)));
+    // After one more round, the status shows whether this coordinator is the only one affected.
+    isolated = !reachedMajorities && !reachesMajorities && hasConnectedPeer();
   }
 
   /** Without such a peer, a fault of the nodes would make every coordinator unready. */
-  private boolean hasFullyConnectedPeer() {
+  private boolean hasConnectedPeer() {
     return statusSupplier.get().getCoordinatorsList().stream()
-        .anyMatch(peer -> peer.getAlive() && peer.getServing() && !peer.getMissesLiveNodes());
+        .filter(peer -> peer.getAlive() && peer.getServing())
+        .anyMatch(peer -> peer.getReachesMajorities() || !peer.getMissesLiveNodes());
   }
 
   private static boolean lacksMajority(TabletLayout layout, LongSet unreachableNodeIds) {

@@ -142,11 +142,7 @@ class PersistentFaultTest extends ScriptedFixture {
     createLoadedTable(3);
     addNode();
     addNode();
-    CoordinatorHost follower =
-        cluster.getCoordinators().stream()
-            .filter(coordinator -> !coordinator.equals(cluster.getMaster()))
-            .findFirst()
-            .orElseThrow();
+    CoordinatorHost follower = getFollower();
 
     Runnable restoreLinks = blockLinks(follower, voters.subList(0, blockedCount));
     scheduler.runFor(SETTLE_TIME);
@@ -155,6 +151,22 @@ class PersistentFaultTest extends ScriptedFixture {
     restoreLinks.run();
     scheduler.runFor(SETTLE_TIME);
     assertThat(isIsolated(follower)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "follower-minority-links: failed probes do not end a load before its timeout",
+      withExceptions = AssertionError.class)
+  void endsLoadOnFollowerWithoutRouteToMajorityOfTablet() {
+    createLoadedTable(3);
+    CoordinatorHost follower = getFollower();
+    var _ = blockLinks(follower, voters.subList(0, 2));
+    scheduler.runFor(SETTLE_TIME);
+
+    CompletableFuture<LoadResult> load = startLoad(follower.getServices(), /* twoPhase= */ true);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(load).isDone();
   }
 
   @Test
@@ -196,9 +208,6 @@ class PersistentFaultTest extends ScriptedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "CORE-23: a coordinator is unready only beside one that reaches every node",
-      withExceptions = AssertionError.class)
   void coordinatorWithoutRouteIsUnreadyIfOthersMissOneNode() {
     createLoadedTable(3);
     cluster.getCoordinators().forEach(peer -> limitMessageSize(peer, voters.getFirst()));
@@ -213,7 +222,21 @@ class PersistentFaultTest extends ScriptedFixture {
     var _ = blockLinks(follower, voters);
     scheduler.runFor(SETTLE_TIME);
 
-    assertThat(isIsolated(follower)).isTrue();
+    assertThat(cluster.getCoordinators())
+        .filteredOn(PersistentFaultTest::isIsolated)
+        .containsExactly(follower);
+  }
+
+  @Test
+  void coordinatorsStayReadyIfAllMissSecondNodeLater() {
+    createLoadedTable(3);
+    for (NodeHost node : voters.subList(0, 2)) {
+      cluster.getCoordinators().forEach(peer -> limitMessageSize(peer, node));
+      for (int index = 0; index < 200; index++) {
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(cluster.getCoordinators()).noneMatch(PersistentFaultTest::isIsolated);
+      }
+    }
   }
 
   @Test
@@ -671,6 +694,13 @@ class PersistentFaultTest extends ScriptedFixture {
         assertThat(probe.state()).isEqualTo(isHealthy ? Future.State.SUCCESS : Future.State.FAILED);
       }
     }
+  }
+
+  private CoordinatorHost getFollower() {
+    return cluster.getCoordinators().stream()
+        .filter(coordinator -> !coordinator.equals(cluster.getMaster()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isIsolated(CoordinatorHost coordinator) {
