@@ -1,6 +1,14 @@
-# CORE-24: a node that is full by its quota is not always relieved if all disks are above the watermark
+# CORE-24: a node that is full by its quota was not always relieved if all disks were above the watermark
 
 - **Found by** the script of [CORE-2](core-2.md) on commit de79b371, in three of four runs. It had passed on an emptier file system on 168e2867.
 - **Symptom.** The other nodes reported 95.2%, and the node with a small quota 96.2%. After 20 s, rebalancing had moved none of its replicas.
   `DECOMMISSION` moved them within a second, and repair and loads succeeded.
-- **Remains.** Probably the difference is below the margin that a move needs; that was not checked. No fix was tried, and there is no test.
+- **Cause.** The master judged a disk by its percentage alone, and both figures are within the usage limit of 97.5%. A node refuses writes
+  below its `min_free_bytes`, which no heartbeat reveals.
+- **Fix.** A disk above the watermark counts as 100% full for a minute after it has refused a clone with `DISK_FULL`, or until a clone
+  succeeds (`DiskHeadroom`). A replica that has missed a load renews that refusal every second.
+- **Cost.** A disk above the watermark that refuses only one large clone gives replicas away too.
+- **Test.** `NearlyFullDisksTest.relievesNodeThatRefusesWritesWithinUsageLimitOfOthers`. With four real nodes at 95.5%, the replica
+  had not moved after 20 s; now it moves in 2 s.
+- **Remains.** The master sees a refusal only after a load has committed without that node. It sees none if every loaded tablet of the
+  node has a second full replica.

@@ -9,7 +9,7 @@
 - **Cost.** A disk within 5 points of the watermark gets no replicas for balance while another is below that.
 - **Test.** `RepairProgressTest.keepsSmallerDiskNearWatermark`.
 - **Remains.** The later size of a new partition is unknown, so loads can still take a small disk above the watermark. It is then
-  relieved.
+  relieved. `NearlyFullDisksTest.relievesDiskBeforeLoadsExceedWatermark` is expected to fail.
 
 **Later failures of the tester's script.** The small disk reached 95.6%, and replicas kept moving. That repeats if the other nodes' file system
 reports 93%, and not at 70%. Clones took 7% more space than their reported size, which the margin had hidden; admission now adds an eighth.

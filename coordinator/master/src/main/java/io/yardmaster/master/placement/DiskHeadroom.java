@@ -4,6 +4,7 @@ import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.master.member.NodeMonitor;
 import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
+import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,6 +15,9 @@ final class DiskHeadroom {
   /** After this time, a node is offered moves again: other tablets may be smaller. */
   private static final Duration REFUSAL_RETENTION = Duration.ofMinutes(10);
 
+  /** Outlasts the time between two repairs of a replica that its full node keeps behind. */
+  private static final Duration DISK_FULL_RETENTION = Duration.ofMinutes(1);
+
   /** A replica's {@code size_bytes} excludes the space that its node preallocates for a clone. */
   private static final double CLONE_OVERHEAD_FACTOR = 1.125;
 
@@ -23,6 +27,7 @@ final class DiskHeadroom {
   private final NodeMonitor nodes;
   private final Long2LongOpenHashMap reservedBytesByNodeId = new Long2LongOpenHashMap();
   private final Map<Long, Refusal> refusalsByNodeId = new HashMap<>();
+  private final Map<Long, Long> diskFullNanosByNodeId = new HashMap<>();
 
   DiskHeadroom(Term term, NodeMonitor nodes) {
     this.term = term;
@@ -41,9 +46,39 @@ final class DiskHeadroom {
   /** Returns whether the disk stays within {@code percent} with {@code sizeBytes} more. */
   boolean hasRoom(long nodeId, long sizeBytes, double percent) {
     NodeStatus status = nodes.getStatus(nodeId);
-    long usedBytes = status.getDiskTotalBytes() - status.getDiskAvailableBytes();
     double addedBytes = (reservedBytesByNodeId.get(nodeId) + sizeBytes) * CLONE_OVERHEAD_FACTOR;
-    return (usedBytes + addedBytes) * 100 <= status.getDiskTotalBytes() * percent;
+    return (getUsedBytes(nodeId, status) + addedBytes) * 100
+        <= status.getDiskTotalBytes() * percent;
+  }
+
+  /** Returns 0 before the node's first heartbeat. */
+  double getUsagePercent(long nodeId) {
+    NodeStatus status = nodes.getStatus(nodeId);
+    return getUsedBytes(nodeId, status) * 100.0 / Math.max(1, status.getDiskTotalBytes());
+  }
+
+  void recordCloneStatus(long nodeId, Status status) {
+    if (status == Status.DISK_FULL) {
+      diskFullNanosByNodeId.put(nodeId, term.nanoTime());
+    } else if (status == Status.OK) {
+      diskFullNanosByNodeId.remove(nodeId);
+    }
+  }
+
+  /**
+   * No heartbeat reveals {@code min_free_bytes}, so a disk above the watermark counts as entirely
+   * used while it refuses clones. An emptier one may only have refused a large replica.
+   */
+  private long getUsedBytes(long nodeId, NodeStatus status) {
+    long totalBytes = status.getDiskTotalBytes();
+    long usedBytes = totalBytes - status.getDiskAvailableBytes();
+    Long diskFullNanos = diskFullNanosByNodeId.get(nodeId);
+    boolean isFull =
+        diskFullNanos != null
+            && !term.hasElapsed(DISK_FULL_RETENTION, diskFullNanos)
+            && usedBytes * 100.0 / Math.max(1, totalBytes)
+                > term.getSetting(MasterSettings.DISK_HIGH_WATERMARK_PERCENT);
+    return isFull ? totalBytes : usedBytes;
   }
 
   void recordRefusal(long nodeId, long sizeBytes) {

@@ -2,7 +2,6 @@ package io.yardmaster.master.placement;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
-import io.yardmaster.cluster.proto.NodeStatus;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.master.member.NodeMonitor;
@@ -18,6 +17,7 @@ import io.yardmaster.metadata.Tablet;
 import io.yardmaster.metadata.TabletLayout;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.StorageNode;
+import io.yardmaster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -240,14 +240,15 @@ public final class ReplicaPlacer {
     return headroom.reserveBytes(nodeId, sizeBytes);
   }
 
+  /** Records the reply of a clone's destination, which shows whether its disk accepts writes. */
+  public void recordCloneStatus(long nodeId, Status status) {
+    headroom.recordCloneStatus(nodeId, status);
+  }
+
   /** Returns whether rebalancing may move a replica, and remembers a refusal for lack of space. */
-  public boolean admitMove(
-      Tablet tablet, long sourceNodeId, long destinationNodeId, long sizeBytes) {
-    double limitPercent =
-        getUsageLimitPercent(
-            listCandidates(true).stream()
-                .filter(node -> !tablet.hasReplicaOn(node.getId()))
-                .toList());
+  public boolean admitMove(long sourceNodeId, StorageNode destination, long sizeBytes) {
+    long destinationNodeId = destination.getId();
+    double limitPercent = getUsageLimitPercent(List.of(destination));
     double percent = getUsagePercent(sourceNodeId) > limitPercent ? limitPercent : getFillPercent();
     if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)) {
       headroom.recordRefusal(destinationNodeId, sizeBytes);
@@ -262,6 +263,18 @@ public final class ReplicaPlacer {
     return new LongOpenHashSet(
         term.getImage().nodes().keySet().stream()
             .filter(nodeId -> hasMaxReplicaCount(nodeId) || !hasRoomForMove(nodeId, percent))
+            .toList());
+  }
+
+  /** Returns the nodes that {@link #admitMove} would probably refuse even for a full source. */
+  public LongSet listExhaustedNodeIds() {
+    return new LongOpenHashSet(
+        listCandidates(true).stream()
+            .filter(
+                node ->
+                    hasMaxReplicaCount(node.getId())
+                        || !hasRoomForMove(node.getId(), getUsageLimitPercent(List.of(node))))
+            .map(StorageNode::getId)
             .toList());
   }
 
@@ -351,12 +364,8 @@ public final class ReplicaPlacer {
     return getUsagePercent(nodeId) > highWatermarkPercent;
   }
 
-  /** Returns 0 before the node's first heartbeat. */
   private double getUsagePercent(long nodeId) {
-    NodeStatus status = nodes.getStatus(nodeId);
-    return (status.getDiskTotalBytes() - status.getDiskAvailableBytes())
-        * 100.0
-        / Math.max(1, status.getDiskTotalBytes());
+    return headroom.getUsagePercent(nodeId);
   }
 
   /** Lists the nodes that may get replicas. */

@@ -76,6 +76,7 @@ public final class PlacementScanner {
                     placer.listCandidates(true),
                     placer.listMoveDestinations(),
                     placer.listSaturatedNodeIds(),
+                    placer.listExhaustedNodeIds(),
                     placer.getUsageLimitPercents(),
                     compaction.getCapacities(),
                     term.getSetting(MasterSettings.PLACEMENT_GROUP_SIZE)))

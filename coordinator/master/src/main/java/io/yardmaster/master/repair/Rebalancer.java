@@ -1,6 +1,5 @@
 package io.yardmaster.master.repair;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.yardmaster.master.compaction.NodeCapacities;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
@@ -38,6 +37,7 @@ final class Rebalancer {
   // A round looks at samples, so that its time does not grow with partitions times nodes.
   private static final int SAMPLED_PARTITION_COUNT = 512;
   private static final int SAMPLED_DESTINATION_COUNT = 16;
+  private static final int SAMPLED_FULL_GROUP_COUNT = 128;
 
   private static final double SHARING_COST = 1e9;
   private static final double FULL_DISK_COST = 1e6;
@@ -57,6 +57,7 @@ final class Rebalancer {
    * @param liveNodes the nodes that are alive and not draining
    * @param destinations those of them that have room on their disks
    * @param saturatedNodeIds the destinations that take a replica only to relieve a full disk
+   * @param exhaustedNodeIds the live nodes that probably cannot take a replica even then
    * @param usageLimitPercents by id of each live node, the lowest disk usage limit that it meets
    */
   record ClusterView(
@@ -64,6 +65,7 @@ final class Rebalancer {
       List<StorageNode> liveNodes,
       List<StorageNode> destinations,
       LongSet saturatedNodeIds,
+      LongSet exhaustedNodeIds,
       Map<Long, Double> usageLimitPercents,
       NodeCapacities capacities,
       int groupSize) {}
@@ -118,14 +120,17 @@ final class Rebalancer {
         if (!group.holders().stream().allMatch(node -> liveNodeIds.contains(node.getId()))) {
           continue;
         }
-        if (cluster.destinations().stream().allMatch(node -> isHolder(group, node))) {
+        if (!tryMove(group) && !(isSplittable(group) && tryMove(group.getFirstHalf()))) {
           groupsWithoutDestination.add(group);
-        } else if (!tryMove(group) && isSplittable(group)) {
-          tryMove(group.getFirstHalf());
         }
       }
     }
-    groupsWithoutDestination.forEach(this::relieveFullHolder);
+    groupsWithoutDestination.removeIf(
+        group -> group.holders().stream().noneMatch(node -> fullNodeIds.contains(node.getId())));
+    Collections.shuffle(groupsWithoutDestination, random);
+    groupsWithoutDestination.stream()
+        .limit(SAMPLED_FULL_GROUP_COUNT)
+        .forEach(this::relieveFullHolder);
     budget.finishRound();
     if (!moves.isEmpty()) {
       logger.info(
@@ -168,11 +173,10 @@ final class Rebalancer {
   }
 
   /** Replaces one holder of {@code group} if that lowers the cost, and returns whether it did. */
-  @CanIgnoreReturnValue
   private boolean tryMove(TabletGroup group) {
     List<Candidate> candidates =
         sampleDestinations()
-            .filter(destination -> !isHolder(group, destination))
+            .filter(destination -> !isHolder(group, destination) && !isExhausted(destination))
             .flatMap(
                 destination ->
                     group.holders().stream()
@@ -197,29 +201,34 @@ final class Rebalancer {
   }
 
   /**
-   * Moves a group that every destination holds already to one of the emptiest other nodes. The
-   * source has a higher usage limit than that node, so no such move undoes another.
+   * Moves a group that no destination can take to one of the emptiest nodes that can. The source
+   * has a higher usage limit than that node, so no such move undoes another. An exhausted node is
+   * the last choice: it may have room for a smaller replica than the refused one.
    */
   private void relieveFullHolder(TabletGroup group) {
     if (moves.size() >= MAX_MOVES_PER_ROUND) {
       return;
     }
-    List<StorageNode> otherNodes =
-        cluster.liveNodes().stream().filter(node -> !isHolder(group, node)).toList();
-    double limitPercent =
-        otherNodes.stream().mapToDouble(this::getUsageLimitPercent).min().orElse(100);
     group.holders().stream()
-        .filter(
-            source ->
-                fullNodeIds.contains(source.getId()) && getUsageLimitPercent(source) > limitPercent)
+        .filter(source -> fullNodeIds.contains(source.getId()))
         .flatMap(
             source ->
-                otherNodes.stream()
-                    .filter(destination -> getUsageLimitPercent(destination) <= limitPercent)
+                cluster.liveNodes().stream()
+                    .filter(
+                        node ->
+                            getUsageLimitPercent(node) < getUsageLimitPercent(source)
+                                && !isHolder(group, node))
                     .map(destination -> evaluateMove(group, source, destination)))
         .filter(Candidate::isRequired)
-        .min(Comparator.comparingDouble(Candidate::costChange))
+        .min(
+            Comparator.comparing((Candidate candidate) -> isExhausted(candidate.destination()))
+                .thenComparingDouble(candidate -> getUsageLimitPercent(candidate.destination()))
+                .thenComparingDouble(Candidate::costChange))
         .ifPresent(candidate -> addMoves(group, candidate.source(), candidate.destination()));
+  }
+
+  private boolean isExhausted(StorageNode node) {
+    return cluster.exhaustedNodeIds().contains(node.getId());
   }
 
   private double getUsageLimitPercent(StorageNode node) {

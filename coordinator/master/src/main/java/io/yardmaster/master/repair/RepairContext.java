@@ -20,4 +20,5 @@ record RepairContext(
     ReplicaChangeGate changeGate,
     CommitPauses commitPauses,
     RowsetRestager restager,
-    PinRegistry pins) {}
+    PinRegistry pins,
+    PromotionDelays promotionDelays) {}

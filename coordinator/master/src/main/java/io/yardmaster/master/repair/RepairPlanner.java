@@ -56,6 +56,9 @@ record RepairPlanner(
     List<UnfinishedWrite> unfinishedWrites,
     PinRegistry pins,
     NodeView nodes) {
+  /** Half of the nodes' default {@code max_rowset_count}, which no reply reveals (P6). */
+  private static final int BACKLOG_ROWSET_COUNT = 500;
+
   /** The planner's view of the nodes. */
   interface NodeView {
     boolean isAlive(long nodeId);
@@ -80,6 +83,9 @@ record RepairPlanner(
 
     /** Returns whether {@code replica} is known to be quarantined only because it was corrupt. */
     boolean wasQuarantinedAsCorrupt(Replica replica);
+
+    /** See {@link PromotionDelays}. */
+    boolean tryDelayPromotion(Replica replica);
 
     /**
      * Returns whether the node's disk is above the watermark, and another could take the replica.
@@ -398,8 +404,28 @@ record RepairPlanner(
                         && !observation.hasRowset(replica, write));
     boolean failsLoad =
         nodes.isAlive(replaced.nodeId()) && pins.needsVoter(replaced, replica, voters, majority);
+    // A first clone can exceed max_rowset_count (C2, C4), and refuses writes until it is compacted.
+    boolean awaitsCompaction =
+        hasRowsetBacklog(replica)
+            && acceptsWrites(replaced)
+            && voters.stream().filter(this::acceptsWrites).count() == majority
+            && nodes.tryDelayPromotion(replica);
     return Optional.of(
-        losesCopy || failsLoad ? new RetryLater() : new Promote(replica, replaced.id()));
+        losesCopy || failsLoad || awaitsCompaction
+            ? new RetryLater()
+            : new Promote(replica, replaced.id()));
+  }
+
+  private boolean acceptsWrites(Replica voter) {
+    return !isBehind(voter) && !hasRowsetBacklog(voter);
+  }
+
+  /** Staged rowsets do not count: compaction cannot merge them. */
+  private boolean hasRowsetBacklog(Replica replica) {
+    return observation
+        .findInfo(replica)
+        .filter(info -> info.getRowsetCount() - info.getStagedTxnIdsCount() >= BACKLOG_ROWSET_COUNT)
+        .isPresent();
   }
 
   private Optional<RepairStep> findClone(Replica replica) {

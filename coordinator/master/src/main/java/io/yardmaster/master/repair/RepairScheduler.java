@@ -91,7 +91,8 @@ public final class RepairScheduler {
             new ReplicaChangeGate(term),
             new CommitPauses(term),
             new RowsetRestager(term, nodes, nodeCommands),
-            new PinRegistry(term));
+            new PinRegistry(term),
+            new PromotionDelays(term));
     maxConcurrentRepairs = term.getSetting(MasterSettings.MAX_CONCURRENT_REPAIRS);
     maxConcurrentMoves = term.getSetting(MasterSettings.MAX_CONCURRENT_MOVES);
     voterCatchUp = new VoterCatchUp(context, maxConcurrentRepairs);

@@ -222,6 +222,11 @@ final class TabletRepair implements RepairPlanner.NodeView {
   }
 
   @Override
+  public boolean tryDelayPromotion(Replica replica) {
+    return context.promotionDelays().tryDelayPromotion(replica);
+  }
+
+  @Override
   public boolean wasQuarantinedAsCorrupt(Replica replica) {
     return context.divergence().wasQuarantinedAsCorrupt(replica);
   }
@@ -229,7 +234,10 @@ final class TabletRepair implements RepairPlanner.NodeView {
   @Override
   public boolean hasNodeBelowWatermark(long nodeId, Tablet tablet) {
     ReplicaPlacer placer = context.placer();
+    // Rebalancing chooses such a destination only if no emptier node can take the replica.
+    boolean isPlanned = move != null && move.destination().getId() == nodeId && !hasRefused(nodeId);
     return placer.isAboveWatermark(nodeId)
+        && !isPlanned
         && placer
             .chooseNode(tablet, /* sizeBytes= */ 0, this::isDraining, this::hasFailedEarlier)
             .filter(node -> !placer.isAboveWatermark(node.getId()))
@@ -243,7 +251,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
         ? placer.chooseNode(tablet, sizeBytes, this::isDraining, this::hasFailedEarlier)
         : Optional.of(move.destination())
             .filter(node -> isAlive(node.getId()) && !tablet.hasReplicaOn(node.getId()))
-            .filter(node -> placer.admitMove(tablet, move.sourceNodeId(), node.getId(), sizeBytes));
+            .filter(node -> placer.admitMove(move.sourceNodeId(), node, sizeBytes));
   }
 
   @Override
@@ -499,6 +507,7 @@ final class TabletRepair implements RepairPlanner.NodeView {
       Reply reply, long sourceNodeId, CloneTimeouts.Attempt attempt, int voterCount) {
     long nodeId = attempt.destinationNodeId();
     Status status = reply.getStatus();
+    context.placer().recordCloneStatus(nodeId, status);
     if (status == Status.OK) {
       context.failures().recordSuccessfulClone(sourceNodeId, nodeId);
     } else if (status == Status.TIMEOUT

@@ -218,6 +218,7 @@ class RebalancerTest {
             nodes,
             nodes.subList(0, destinationCount),
             LongSet.of(),
+            LongSet.of(),
             nodes.stream()
                 .collect(
                     Collectors.toMap(

@@ -40,6 +40,9 @@ public final class NodeModel {
   private final Map<Long, Long> compactionLimits = new HashMap<>();
   private long changeSequence;
   private long compactedRowsetCount;
+  private long minFreeBytes = 1;
+  private long replicaSizeBytes;
+  private int extraRowsetCount;
 
   /** Starts on an empty disk. */
   public NodeModel(ByteString storeId, ByteString incarnationId, int maxRowsetCount) {
@@ -81,6 +84,25 @@ public final class NodeModel {
     info.setDiskAvailableBytes(DISK_BYTES * (100 - percent) / 100);
   }
 
+  /** Sets {@code min_free_bytes} (W4), until a restart. */
+  public void setMinFreePercent(int percent) {
+    minFreeBytes = DISK_BYTES * percent / 100;
+  }
+
+  /** Sets the {@code size_bytes} that each replica reports, until a restart. */
+  public void setReplicaSizePercent(int percent) {
+    replicaSizeBytes = DISK_BYTES * percent / 100;
+  }
+
+  /** Adds to each replica's {@code rowset_count} in W4 and in listings, until a restart. */
+  public void setExtraRowsetCount(int rowsetCount) {
+    extraRowsetCount = rowsetCount;
+  }
+
+  private boolean isDiskFull() {
+    return info.getDiskAvailableBytes() < minFreeBytes;
+  }
+
   NodeInfoOrBuilder getInfo() {
     return info;
   }
@@ -112,7 +134,12 @@ public final class NodeModel {
                     || request.getTabletIdsList().contains(replica.getDefinition().getTabletId()))
         .map(
             replica ->
-                replica.toInfo(request).setCompactionLimit(getCompactionLimit(replica)).build())
+                replica
+                    .toInfo(request)
+                    .setCompactionLimit(getCompactionLimit(replica))
+                    .setSizeBytes(replicaSizeBytes)
+                    .setRowsetCount(replica.getRowsetCount() + extraRowsetCount)
+                    .build())
         .toList();
   }
 
@@ -228,7 +255,7 @@ public final class NodeModel {
   /** C4. */
   private Status checkClone(CloneReplicaRequest command) {
     Status status = checkReplica(findReplica(command.getTabletId(), command.getReplicaId()));
-    return status == Status.OK && info.getDiskAvailableBytes() == 0 ? Status.DISK_FULL : status;
+    return status == Status.OK && isDiskFull() ? Status.DISK_FULL : status;
   }
 
   /** R1. */
@@ -257,10 +284,11 @@ public final class NodeModel {
       return createResult(item.getTabletId(), item.getReplicaId(), checkReplica(replica));
     }
     Status rowsetStatus =
-        replica.getRowsetCount() >= maxRowsetCount ? Status.TOO_MANY_VERSIONS : Status.OK;
+        replica.getRowsetCount() + extraRowsetCount >= maxRowsetCount
+            ? Status.TOO_MANY_VERSIONS
+            : Status.OK;
     return replica.toResult(
-        replica.writeItem(
-            request, item, info.getDiskAvailableBytes() == 0 ? Status.DISK_FULL : rowsetStatus));
+        replica.writeItem(request, item, isDiskFull() ? Status.DISK_FULL : rowsetStatus));
   }
 
   private static void publishVersions(

@@ -28,7 +28,7 @@ class ClonedRowsetsTest extends ScriptedFixture {
 
   @Test
   @ExpectedToFail(
-      value = "cloned-rowsets: replicas that refuse writes replace healthy voters",
+      value = "cloned-rowsets: promotions assume the default max_rowset_count",
       withExceptions = AssertionError.class)
   void loadsContinueWhileMajorityIsDecommissioned() {
     loadVersions(MAX_ROWSET_COUNT / 2);

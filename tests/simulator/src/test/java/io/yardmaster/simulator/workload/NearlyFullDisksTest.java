@@ -7,11 +7,13 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.protocol.KeyModel;
 import io.yardmaster.simulator.node.NodeHost;
+import io.yardmaster.simulator.node.NodeModel;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebalancing and repair use the remaining space, also if every disk is above the watermark. */
 class NearlyFullDisksTest extends ScriptedFixture {
@@ -46,6 +48,76 @@ class NearlyFullDisksTest extends ScriptedFixture {
 
     assertThat(listVoterHosts()).containsAll(added).contains(voters.getLast());
     assertLoadBecomesVisible();
+  }
+
+  @Test
+  void relievesNodeThatRefusesWritesWithinUsageLimitOfOthers() {
+    voters.forEach(node -> node.getModel().setDiskUsagePercent(96));
+    NodeHost added = addUsedNode(96);
+    voters.getFirst().getModel().setMinFreePercent(5);
+
+    assertLoadBecomesVisible();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).containsExactlyInAnyOrder(voters.get(1), voters.get(2), added);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-24: the master does not see the DISK_FULL of a load that fails",
+      withExceptions = AssertionError.class)
+  void relievesMajorityThatRefusesWritesWithinUsageLimitOfOthers() {
+    voters.forEach(node -> node.getModel().setDiskUsagePercent(96));
+    NodeHost added = addUsedNode(96);
+    voters.subList(0, 2).forEach(node -> node.getModel().setMinFreePercent(5));
+
+    var _ = startLoad(getServices(), /* twoPhase= */ false);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).contains(added);
+  }
+
+  @Test
+  void relievesFullNodeIfEmptiestNodeSharesRackWithOtherReplica() {
+    NodeHost holder = addUsedNode(80, "a");
+    decommissionNode(voters.getLast());
+    scheduler.runFor(SETTLE_TIME);
+    voters.getFirst().getModel().setDiskFull(true);
+
+    var _ = addUsedNode(80, "a");
+    NodeHost added = addUsedNode(91, "b");
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).containsExactlyInAnyOrder(voters.get(1), holder, added);
+  }
+
+  @Test
+  void relievesFullNodeIfEmptiestNodeLacksRoomForReplica() {
+    voters.forEach(node -> node.getModel().setReplicaSizePercent(2));
+    voters.getFirst().getModel().setDiskFull(true);
+
+    var _ = addUsedNode(89);
+    NodeHost added = addUsedNode(91);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).containsExactlyInAnyOrder(voters.get(1), voters.get(2), added);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-7: a disk is relieved only after loads have taken it above the watermark",
+      withExceptions = AssertionError.class)
+  void relievesDiskBeforeLoadsExceedWatermark() {
+    NodeModel filled = voters.getFirst().getModel();
+    filled.setDiskUsagePercent(
+        createSettings().get(MasterSettings.DISK_HIGH_WATERMARK_PERCENT) - 1);
+    addNode();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertLoadBecomesVisible();
+
+    assertThat(filled.getReplicas())
+        .allMatch(replica -> replica.getContiguousVersion() < getPartition().visibleVersion());
   }
 
   @Test
@@ -92,11 +164,16 @@ class NearlyFullDisksTest extends ScriptedFixture {
   }
 
   private NodeHost addUsedNode(int usagePercent) {
+    return addUsedNode(usagePercent, /* rack= */ "");
+  }
+
+  private NodeHost addUsedNode(int usagePercent, String rack) {
     NodeHost node = cluster.getNode(cluster.startNewNode());
     node.getModel().setDiskUsagePercent(usagePercent);
     executeCommand(
         Command.newBuilder()
-            .setAddNodes(Command.AddNodes.newBuilder().addAddresses(node.getAddress())));
+            .setAddNodes(
+                Command.AddNodes.newBuilder().addAddresses(node.getAddress()).setRack(rack)));
     return node;
   }
 }
