@@ -14,3 +14,5 @@
 - **Test.** `DeferredPromotionTest`.
 - **Remains.** No reply reveals `max_rowset_count`, so nodes with a value below 500 can still refuse loads.
   `ClonedRowsetsTest.loadsContinueWhileMajorityIsDecommissioned`, which sets it to 10, is expected to fail.
+  Admission also still refuses a load that takes a version of its own while any one replica has 750 rowsets: 135 of 256 large two-phase loads
+  got a retryable `Overloaded` in the same case. No fix was tried for that; `admitsUngroupedLoadBesideUncompactedClones` is expected to fail.

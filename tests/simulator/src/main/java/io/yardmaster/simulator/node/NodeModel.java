@@ -94,7 +94,7 @@ public final class NodeModel {
     replicaSizeBytes = DISK_BYTES * percent / 100;
   }
 
-  /** Adds to each replica's {@code rowset_count} in W4 and in listings, until a restart. */
+  /** Adds to each replica's {@code rowset_count} for writes and listings, until a restart. */
   public void setExtraRowsetCount(int rowsetCount) {
     extraRowsetCount = rowsetCount;
   }
@@ -287,8 +287,10 @@ public final class NodeModel {
         replica.getRowsetCount() + extraRowsetCount >= maxRowsetCount
             ? Status.TOO_MANY_VERSIONS
             : Status.OK;
-    return replica.toResult(
-        replica.writeItem(request, item, isDiskFull() ? Status.DISK_FULL : rowsetStatus));
+    ReplicaResult result =
+        replica.toResult(
+            replica.writeItem(request, item, isDiskFull() ? Status.DISK_FULL : rowsetStatus));
+    return result.toBuilder().setRowsetCount(result.getRowsetCount() + extraRowsetCount).build();
   }
 
   private static void publishVersions(

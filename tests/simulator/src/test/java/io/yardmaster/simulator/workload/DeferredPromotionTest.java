@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of three voters are decommissioned, and their replacements exceed max_rowset_count (C4). */
 class DeferredPromotionTest extends ScriptedFixture {
@@ -35,6 +36,20 @@ class DeferredPromotionTest extends ScriptedFixture {
 
     assertThat(listVoterHosts()).containsAll(replacements);
     assertThat(countVisibleRows()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cloned-rowsets: admission follows the replica with the most rowsets",
+      withExceptions = AssertionError.class)
+  void admitsUngroupedLoadBesideUncompactedClones() {
+    var _ = loadRow(/* twoPhase= */ true);
+
+    CompletableFuture<LoadResult> load = startLoad(getServices(), /* twoPhase= */ true);
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(load)
+        .isCompletedWithValueMatching(result -> result.state() == TransactionState.PRECOMMITTED);
   }
 
   @Test
