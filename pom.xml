@@ -390,6 +390,8 @@
         <version>3.6.1</version>
         <configuration>
           <excludedGroups>${test.excludedGroups}</excludedGroups>
+          <!-- Classes share a cluster, and the default order differs between file systems. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <yardmaster.root>${maven.multiModuleProjectDirectory}</yardmaster.root>
           </systemPropertyVariables>
