@@ -8,7 +8,9 @@ import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.planner.plan.AggregateCall;
 import io.yardmaster.planner.plan.LogicalPlan;
+import io.yardmaster.planner.plan.WindowCall;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -124,13 +126,35 @@ public record PlanCost(long memoryBytes, long stepsPerRow, long nodeCount) {
         case LogicalPlan.Explode _ -> lengths = Arrays.copyOf(lengths, plan.types().size());
         case LogicalPlan.Shared shared -> sharedLengths.put(shared.id(), lengths);
         case LogicalPlan.Sort _, LogicalPlan.UnionAll _ -> {}
-        case LogicalPlan.Aggregate _, LogicalPlan.Window _ -> {
-          // They select or concatenate their input, and the engine counts their memory.
-          long maxLength = Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max);
-          lengths = new long[plan.types().size()];
-          Arrays.fill(lengths, maxLength);
-        }
+        // The engine counts the memory of these two.
+        case LogicalPlan.Aggregate aggregate ->
+            lengths =
+                Longs.concat(
+                    aggregate.groupColumns().stream().mapToLong(index -> lengths[index]).toArray(),
+                    aggregate.calls().stream().mapToLong(this::boundAggregateLength).toArray());
+        case LogicalPlan.Window window ->
+            lengths =
+                Longs.concat(
+                    lengths, window.calls().stream().mapToLong(this::boundWindowLength).toArray());
       }
+    }
+
+    /** GROUP_CONCAT has no bound, so it counts as at least a stored string. */
+    private long boundAggregateLength(AggregateCall call) {
+      return call.kind() == AggregateCall.Kind.GROUP_CONCAT
+          ? Arrays.stream(lengths).reduce(STORED_STRING_BYTES, Math::max)
+          : getMaxLength(call.arguments());
+    }
+
+    private long boundWindowLength(WindowCall call) {
+      return switch (call) {
+        case WindowCall.Aggregation aggregation -> boundAggregateLength(aggregation.call());
+        case WindowCall.Analytic analytic -> getMaxLength(analytic.arguments());
+      };
+    }
+
+    private long getMaxLength(List<Integer> columns) {
+      return columns.stream().mapToLong(index -> lengths[index]).max().orElse(0);
     }
 
     /** The branches of a union run one after the other. */

@@ -108,6 +108,23 @@ class ExpressionLimitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s x, max(repeat(s, 100)) y FROM t WHERE id = 7 GROUP BY s",
+        "min(s) x, max(repeat(s, 100)) y FROM t WHERE id = 7",
+        "s x, max(repeat(s, 100)) OVER () y FROM t WHERE id = 7",
+        "first_value(s) OVER () x, max(repeat(s, 100)) OVER () y FROM t WHERE id = 7"
+      })
+  void boundsEachColumnOfAggregateOrWindow(String innerQuery) throws SQLException {
+    String sql = "SELECT locate(%1$s, concat('-', %1$s)), length(y) FROM (SELECT %2$s) q";
+    try (Connection connection = DATABASE.openConnection(0)) {
+      assertThat(executeSql(connection, sql.formatted("x", innerQuery))).containsExactly("2|200");
+      assertThatThrownBy(() -> executeSql(connection, sql.formatted("y", innerQuery)))
+          .hasMessageContaining(STEP_LIMIT);
+    }
+  }
+
   @Test
   void refusesExcessiveExpressionInLoad() {
     Map<String, String> headers =
