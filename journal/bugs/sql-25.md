@@ -16,4 +16,4 @@ The fix caused [SQL-29](sql-29.md) and [SQL-30](sql-30.md).
 
 **Remains.** Without a filter on the correlated columns, the domain still scans the whole outer table.
 
-**Test.** `plans.txt` and `repeated-relations.test`.
+**Test.** `plans.txt` and `repeated-relations.test`. `CorrelationKnownIssuesTest.appliesEnclosingFilterToDomain` is expected to fail.

@@ -18,4 +18,4 @@ of an outer table above 250,000 rows is reduced whatever the inner table's size,
 **Remains.** As in the previous release, a subquery such as `max(amount * quantity)` holds all inner keys if a large outer table is filtered
 only on other columns. Row counts, the only statistics, do not tell which side has fewer keys.
 
-**Test.** `plans.txt`.
+**Test.** `plans.txt`. `CorrelationKnownIssuesTest.holdsOnlySelectedInnerKeys` is expected to fail.

@@ -13,4 +13,4 @@ and to the keys that reduce a domain.
 **Remains.** As in the previous release, the whole inner table is grouped if the filter is on another column or outside the subquery's view,
 or if the outer key needs a conversion.
 
-**Test.** `plans.txt` and `repeated-relations.test`.
+**Test.** `plans.txt` and `repeated-relations.test`. `CorrelationKnownIssuesTest.groupsOnlySelectedInnerRows` is expected to fail.

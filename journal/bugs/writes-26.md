@@ -12,4 +12,4 @@ rounded once.
 **Remains.** Inside a larger expression, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
 describes. `DIV`, or a CAST of the dividend to DECIMAL, is exact everywhere.
 
-**Test.** `quotients.test`.
+**Test.** `quotients.test`. `AnswerKnownIssuesTest.storesNestedIntegerQuotientExactly` is expected to fail.

@@ -17,7 +17,8 @@ import org.apache.calcite.rex.RexInputRef;
 /** Transfers the outer query's comparisons of a column with constants to an equal inner key. */
 final class OuterKeyFilters {
   private static final Set<String> COMPARISONS =
-      Set.of("equal", "null_safe_equal", "in", "less", "less_or_equal", "greater", "greater_or_equal");
+      Set.of(
+          "equal", "null_safe_equal", "in", "less", "less_or_equal", "greater", "greater_or_equal");
 
   private OuterKeyFilters() {}
 

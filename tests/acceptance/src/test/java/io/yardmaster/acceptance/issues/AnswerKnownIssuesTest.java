@@ -60,6 +60,20 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "WRITES-26: inside a larger expression, a quotient of integers is a DOUBLE",
+      withExceptions = KnownIssueError.class)
+  void storesNestedIntegerQuotientExactly() {
+    database.executeSql(
+        "CREATE TABLE ticks (ns BIGINT, us BIGINT) UNIQUE KEY (ns) DISTRIBUTED BY HASH (ns) BUCKETS 1");
+    database.executeSql("INSERT INTO ticks VALUES (1799500000123456499, 0)");
+    database.executeSql("UPDATE ticks SET us = ns / 1000 + 1 WHERE ns > 0");
+    List<String> rows = database.executeSql("SELECT us FROM ticks");
+
+    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1799500000123457"));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "CLIENTS-6: in an expression, a literal of more than 38 digits is a DOUBLE",
       withExceptions = KnownIssueError.class)
   void computesWithDecimalOfMoreThan38Digits() {
