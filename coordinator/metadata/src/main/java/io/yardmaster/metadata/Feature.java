@@ -141,6 +141,9 @@ public enum Feature {
   /** The size of the delete predicates that each tablet retains, and {@code ReleasePredicates}. */
   RETAINED_PREDICATES(3),
 
+  /** A request for a command can have several steps. Replay does not see them as such. */
+  COMMAND_STEPS(3),
+
   /** The journal has an identity, by which its members refuse the members of another journal. */
   JOURNAL_IDENTITY(3);
 

@@ -8,7 +8,6 @@ import io.yardmaster.master.term.MasterSettings;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.proto.Command;
-import io.yardmaster.metadata.proto.CommandRecord;
 import io.yardmaster.metadata.proto.TableDefinition;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
@@ -63,8 +62,7 @@ final class CatalogLimits {
   }
 
   /** Throws {@code LIMIT_EXCEEDED} unless {@code command}, which results in {@code after}, fits. */
-  Reservation reserveCapacity(Command command, MetadataImage after) {
-    MetadataImage before = term.getImage();
+  Reservation reserveCapacity(Command command, MetadataImage before, MetadataImage after) {
     checkDefinition(command);
     if (after.catalog().recycleBin().size() > before.catalog().recycleBin().size()) {
       checkRecycleBin(before);
@@ -96,8 +94,8 @@ final class CatalogLimits {
   }
 
   /** Refuses a record that the master could append to its own log, but not replicate. */
-  static void checkRecordSize(CommandRecord record) {
-    checkSize("statement's journal record", 0, record.getSerializedSize(), MAX_RECORD_BYTES);
+  static void checkRecordSize(int byteCount) {
+    checkSize("statement's journal record", 0, byteCount, MAX_RECORD_BYTES);
   }
 
   /** Call it once the command is replayed, whatever its outcome. */

@@ -13,6 +13,7 @@ import io.yardmaster.master.term.Term;
 import io.yardmaster.master.transaction.CatalogConflicts;
 import io.yardmaster.master.transaction.TransactionManager;
 import io.yardmaster.metadata.Catalog;
+import io.yardmaster.metadata.ConditionalCommands;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -27,6 +28,7 @@ import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -108,74 +110,121 @@ public final class CommandExecutor {
   }
 
   private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
+    PreparedCommands prepared = new PreparedCommands();
+    List<CommandRecord> records;
     try {
-      Command completed =
-          resolveGeneratedPartitions(
-              CatalogConflicts.resolvePurge(request.getCommand(), term.getImage()));
-      proposeWithinLimits(
-          request.toBuilder()
-              .setCommand(completed)
-              .addAllPlacements(placePartitions(completed))
-              .build(),
-          callback);
+      records = prepared.prepareRequest(request);
     } catch (YardmasterException e) {
-      proposeRefusal(
-          request,
-          Outcome.newBuilder()
-              .setErrorCode(e.getCode().name())
-              .setErrorMessage(e.getMessage())
-              .build(),
-          callback);
+      // Journaled, because an earlier attempt of the request may be in flight, or this master
+      // stale.
+      records =
+          List.of(
+              createOutcomeRecord(
+                  request,
+                  Outcome.newBuilder()
+                      .setErrorCode(e.getCode().name())
+                      .setErrorMessage(e.getMessage())
+                      .build()));
     }
-  }
-
-  private void proposeWithinLimits(CommandRecord record, Consumer<Outcome> callback) {
-    CatalogLimits.checkRecordSize(record);
-    AppliedEntry preview =
-        term.previewRecord(JournalRecord.newBuilder().setCommand(record).build());
-    Outcome expectedOutcome = preview.outcomes().getFirst();
-    if (!Term.isAccepted(expectedOutcome)) {
-      // After the records in flight, replay might accept the command, whose size is unchecked.
-      proposeRefusal(record, expectedOutcome, callback);
-      return;
-    }
-    if (record.getCommand().hasCreatePrecommitBackup()) {
-      // It is part of a load, which a full catalog does not refuse.
-      proposeRecord(record, callback);
-      return;
-    }
-    CatalogConflicts.checkPrecommits(term.getImage(), preview.image());
-    CatalogConflicts.checkRecovery(
-        record.getCommand().getRecover(), term.getImage(), preview.image());
-    DecommissionCheck.checkRemainingNodes(record.getCommand(), preview.image(), nodes);
-    CatalogLimits.Reservation reservation =
-        limits.reserveCapacity(record.getCommand(), preview.image());
-    proposeRecord(
-        record,
-        outcome -> {
-          limits.releaseReservation(reservation);
-          callback.accept(outcome);
-        });
-  }
-
-  /**
-   * Journaled, because an earlier attempt of the request may be in flight, or this master stale.
-   */
-  private void proposeRefusal(CommandRecord request, Outcome refusal, Consumer<Outcome> callback) {
-    proposeRecord(
-        CommandRecord.newBuilder().setRequestId(request.getRequestId()).setRefusal(refusal).build(),
-        callback);
-  }
-
-  private void proposeRecord(CommandRecord record, Consumer<Outcome> callback) {
-    term.propose(
-        JournalRecord.newBuilder().setCommand(record),
-        outcome -> {
+    term.proposeTogether(
+        records.stream().map(CommandExecutor::toJournalRecord).toList(),
+        outcomes -> {
+          Outcome outcome = mergeOutcomes(outcomes);
           nodes.updateNodes();
           replicaCreator.createReplicas(outcome.getPartitionIdsList());
           outcome.getPartitionIdsList().forEach(backupCleaner::trackPartition);
+          prepared.reservations.forEach(limits::releaseReservation);
           callback.accept(outcome);
         });
+  }
+
+  /** The records of one request, each checked against the result of the earlier ones. */
+  private final class PreparedCommands {
+    private final List<CatalogLimits.Reservation> reservations = new ArrayList<>();
+    private MetadataImage image = term.getImage();
+    private int byteCount;
+
+    List<CommandRecord> prepareRequest(CommandRecord request) {
+      if (request.getCommand().getStepsCount() == 0) {
+        return List.of(
+            prepareCommand(request.getCommand()).toBuilder()
+                .setRequestId(request.getRequestId())
+                .build());
+      }
+      List<CommandRecord> records = new ArrayList<>();
+      // No other command is in flight beside steps, so an earlier attempt is in the history.
+      if (term.getHistory().findCommandOutcome(request.getRequestId()).isEmpty()) {
+        for (Command step : request.getCommand().getStepsList()) {
+          try {
+            records.add(prepareCommand(step));
+          } catch (YardmasterException e) {
+            if (!step.getConditional()
+                || !ConditionalCommands.isRefusalIgnored(step, e.getCode(), image.catalog())) {
+              throw e;
+            }
+          }
+        }
+      }
+      records.add(createOutcomeRecord(request, Outcome.getDefaultInstance()));
+      return records;
+    }
+
+    private CommandRecord prepareCommand(Command requested) {
+      CatalogConflicts.checkResolvedTables(requested, image.catalog());
+      Command command =
+          resolveGeneratedPartitions(
+              CatalogConflicts.resolvePurge(
+                  requested.toBuilder().clearResolvedTables().clearConditional().build(), image));
+      CommandRecord record =
+          CommandRecord.newBuilder()
+              .setCommand(command)
+              .addAllPlacements(placePartitions(command))
+              .build();
+      byteCount += record.getSerializedSize();
+      CatalogLimits.checkRecordSize(byteCount);
+      AppliedEntry preview = term.previewRecord(toJournalRecord(record), image);
+      Outcome expectedOutcome = preview.outcomes().getFirst();
+      if (!Term.isAccepted(expectedOutcome)) {
+        // After the records in flight, replay might accept the command, whose size is unchecked.
+        throw new YardmasterException(
+            ErrorCode.valueOf(expectedOutcome.getErrorCode()), expectedOutcome.getErrorMessage());
+      }
+      // A backup is part of a load, which a full catalog does not refuse.
+      if (!command.hasCreatePrecommitBackup()) {
+        CatalogConflicts.checkPrecommits(image, preview.image());
+        CatalogConflicts.checkRecovery(command.getRecover(), image, preview.image());
+        DecommissionCheck.checkRemainingNodes(command, preview.image(), nodes);
+        reservations.add(limits.reserveCapacity(command, image, preview.image()));
+      }
+      image = preview.image();
+      return record;
+    }
+  }
+
+  /** Returns a record that has no effect but the {@code outcome} of {@code request}. */
+  private static CommandRecord createOutcomeRecord(CommandRecord request, Outcome outcome) {
+    return CommandRecord.newBuilder()
+        .setRequestId(request.getRequestId())
+        .setRefusal(outcome)
+        .build();
+  }
+
+  private static JournalRecord toJournalRecord(CommandRecord record) {
+    return JournalRecord.newBuilder().setCommand(record).build();
+  }
+
+  /** Replay rejects a step only after a record of the master's own, such as the drop of a node. */
+  private static Outcome mergeOutcomes(List<Outcome> outcomes) {
+    Outcome.Builder result = outcomes.getLast().toBuilder();
+    for (Outcome step : outcomes.subList(0, outcomes.size() - 1)) {
+      result.addAllPartitionIds(step.getPartitionIdsList());
+      if (!Term.isAccepted(step)) {
+        result
+            .setErrorCode(ErrorCode.OUTCOME_UNKNOWN.name())
+            .setErrorMessage("The statement was applied only in part: " + step.getErrorMessage());
+      }
+    }
+    return result.build();
   }
 
   /** Adds a new table's dynamic partitions, and fits generated partitions between the others. */

@@ -21,7 +21,8 @@ final class JournalWriter {
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
-  private record Proposal(JournalRecord record, Consumer<Outcome> callback) {}
+  private record Proposal(
+      JournalRecord record, boolean sharesEntryWithPrevious, Consumer<Outcome> callback) {}
 
   private final MasterEnvironment environment;
   private final long raftTerm;
@@ -53,8 +54,8 @@ final class JournalWriter {
     return queuedBytes > MAX_QUEUED_BYTES;
   }
 
-  void propose(JournalRecord record, Consumer<Outcome> callback) {
-    queue.add(new Proposal(record, callback));
+  void propose(JournalRecord record, boolean sharesEntryWithPrevious, Consumer<Outcome> callback) {
+    queue.add(new Proposal(record, sharesEntryWithPrevious, callback));
     queuedBytes += record.getSerializedSize();
     if (!flushQueued) {
       flushQueued = true;
@@ -72,7 +73,8 @@ final class JournalWriter {
           JournalEntry.newBuilder().setTimeMillis(environment.loop().currentTimeMillis());
       List<Proposal> batch = new ArrayList<>();
       int entryBytes = 0;
-      while (!queue.isEmpty() && entryBytes < TARGET_ENTRY_BYTES) {
+      while (!queue.isEmpty()
+          && (entryBytes < TARGET_ENTRY_BYTES || queue.element().sharesEntryWithPrevious())) {
         Proposal proposal = queue.remove();
         batch.add(proposal);
         entry.addRecords(proposal.record());

@@ -15,6 +15,7 @@ import io.yardmaster.protocol.Reply;
 import io.yardmaster.protocol.Request;
 import io.yardmaster.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,24 @@ public final class Term {
   /** Journals {@code record}. Records are applied, and their callbacks run, in proposal order. */
   public void propose(JournalRecord.Builder record, Consumer<Outcome> callback) {
     environment.loop().checkThread();
-    journalWriter.propose(record.build(), callback);
+    journalWriter.propose(record.build(), /* sharesEntryWithPrevious= */ false, callback);
+  }
+
+  /** Journals one or more {@code records} in one entry, so that a failover keeps all or none. */
+  public void proposeTogether(List<JournalRecord> records, Consumer<List<Outcome>> callback) {
+    environment.loop().checkThread();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < records.size(); index++) {
+      journalWriter.propose(
+          records.get(index),
+          /* sharesEntryWithPrevious= */ index > 0,
+          outcome -> {
+            outcomes.add(outcome);
+            if (outcomes.size() == records.size()) {
+              callback.accept(outcomes);
+            }
+          });
+    }
   }
 
   /**
@@ -96,7 +114,13 @@ public final class Term {
    * {@code INTERNAL_ERROR} if the record would stop the members.
    */
   public AppliedEntry previewRecord(JournalRecord record) {
-    return JournalReplay.previewRecord(getHistory(), record, currentTimeMillis());
+    return previewRecord(record, getImage());
+  }
+
+  /** Like {@link #previewRecord(JournalRecord)}, on the {@code image} of an earlier preview. */
+  public AppliedEntry previewRecord(JournalRecord record, MetadataImage image) {
+    return JournalReplay.previewRecord(
+        new History(getHistory().store(), image), record, currentTimeMillis());
   }
 
   public boolean isJournalOverloaded() {

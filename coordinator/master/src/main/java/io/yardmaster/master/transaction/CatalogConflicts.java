@@ -43,8 +43,23 @@ public final class CatalogConflicts {
       case DROP_PARTITIONS -> isDropUnchecked || command.getDropPartitions().getForce();
       case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
       case TRUNCATE -> command.getTruncate().getForce();
-      default -> false;
+      default -> command.getStepsCount() > 0;
     };
+  }
+
+  /** Throws if a table has lost the name under which the sender of {@code command} resolved it. */
+  public static void checkResolvedTables(Command command, Catalog catalog) {
+    for (Command.ResolvedTable resolved : command.getResolvedTablesList()) {
+      // Replay reports a drop.
+      if (catalog.findTable(resolved.getTableId()).isPresent()
+          && !findTableId(catalog, resolved.getDatabaseName(), resolved.getTableName())
+              .equals(Optional.of(resolved.getTableId()))) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "Table '%s.%s' was replaced or renamed during the statement"
+                .formatted(resolved.getDatabaseName(), resolved.getTableName()));
+      }
+    }
   }
 
   /**

@@ -33,6 +33,7 @@ final class FormerNames {
 
   /** Records the names in {@code before} that the replayed {@code command} may have changed. */
   void recordCommand(Command command, Catalog before) {
+    command.getStepsList().forEach(step -> recordCommand(step, before));
     switch (command.getKindCase()) {
       case RENAME_TABLE -> recordTable(command.getRenameTable().getTableId(), before);
       case SWAP_TABLES -> {

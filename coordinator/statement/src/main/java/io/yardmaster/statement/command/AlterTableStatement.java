@@ -27,28 +27,33 @@ import io.yardmaster.statement.support.Clauses;
 import io.yardmaster.statement.support.Errors;
 import io.yardmaster.statement.support.TableName;
 import io.yardmaster.statement.support.Tables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** ALTER TABLE. Changes of the definition are atomic together; the others apply one by one. */
+/** ALTER TABLE. Changes of the definition are one command, and the others a {@link ClauseBatch}. */
 public final class AlterTableStatement {
   private final AlterTableStatementContext statement;
   private final StatementContext context;
-  private final TableName name;
   private final Table table;
+  private final ClauseBatch batch;
+
+  /** The table's name after the clauses that have been added to {@link #batch}. */
+  private TableName name;
 
   public AlterTableStatement(AlterTableStatementContext statement, StatementContext context) {
     this.statement = statement;
     this.context = context;
     this.name = context.resolveTableName(statement.qualifiedName());
     this.table = context.getTable(Privilege.ALTER_PRIV, name);
+    this.batch = new ClauseBatch(context);
   }
 
   public void applyChanges(SqlTextParser parser) {
     if (!statement.tableChange().isEmpty()) {
       // New partitions and names are decoded first, so that a malformed one changes nothing.
       List<Runnable> changes = statement.tableChange().stream().map(this::decodeChange).toList();
-      changes.forEach(Runnable::run);
+      batch.applyClauses(changes);
       return;
     }
     DefinitionEditor editor =
@@ -73,6 +78,7 @@ public final class AlterTableStatement {
     }
     context.executeCommand(
         Command.newBuilder()
+            .addResolvedTables(name.toResolvedTable(table.id()))
             .setAlterTable(
                 Command.AlterTable.newBuilder()
                     .setTableId(table.id())
@@ -97,24 +103,13 @@ public final class AlterTableStatement {
             new PartitionDecoder(table.definition()).decodeAddition(add);
         yield () -> addPartitions(add, partitions);
       }
-      case DropPartitionContext drop ->
-          () ->
-              Errors.ignoreErrorsIf(
-                  drop.ifExists() != null,
-                  () -> dropPartition(drop),
-                  ErrorCode.PARTITION_NOT_FOUND);
+      case DropPartitionContext drop -> () -> dropPartition(drop);
       case RenamePartitionContext rename -> {
         String newName = TableName.checkNewName(decodeIdentifier(rename.newName));
         yield () -> renamePartition(decodeIdentifier(rename.name), newName);
       }
-      case SqlParser.DropTemporaryPartitionContext drop ->
-          () ->
-              Errors.ignoreErrorsIf(
-                  drop.ifExists() != null,
-                  () -> getTemporaryPartitions().dropPartition(drop),
-                  ErrorCode.PARTITION_NOT_FOUND);
-      case SqlParser.ReplacePartitionsContext replace ->
-          () -> getTemporaryPartitions().replacePartitions(replace);
+      case SqlParser.DropTemporaryPartitionContext drop -> () -> dropTemporaryPartition(drop);
+      case SqlParser.ReplacePartitionsContext replace -> () -> replacePartitions(replace);
       case RenameTableContext rename -> {
         String newName = TableName.checkNewName(decodeIdentifier(rename.identifier()));
         yield () -> renameTable(newName);
@@ -124,70 +119,85 @@ public final class AlterTableStatement {
     };
   }
 
-  private void addPartitions(AddPartitionsContext change, List<PartitionDefinition> definitions) {
-    List<PartitionDefinition> partitions =
-        change.temporary == null
-            ? definitions
-            : getTemporaryPartitions().definePartitions(definitions);
-    boolean ifNotExists =
-        change.partitionDefinition() != null && change.partitionDefinition().ifNotExists() != null;
-    try {
-      context.executeCommand(
-          Command.newBuilder()
-              .setAddPartitions(
-                  Command.AddPartitions.newBuilder()
-                      .setTableId(table.id())
-                      .addAllPartitions(partitions)));
-    } catch (YardmasterException e) {
-      // IF NOT EXISTS covers a taken name, but not a range that overlaps another partition.
-      context.discardImage();
-      if (!ifNotExists
-          || context
-              .getImage()
-              .catalog()
-              .getTable(table.id())
-              .viewAreaOf(
-                  change.temporary == null ? List.of() : List.of(partitions.getFirst().getName()))
-              .partitions()
-              .findByName(partitions.getFirst().getName())
-              .isEmpty()) {
-        throw e;
-      }
-    }
+  private void addCommand(Command.Builder command, List<String> partitionNames) {
+    batch.addCommand(
+        command.addResolvedTables(name.toResolvedTable(table.id())).build(), partitionNames);
   }
 
-  /** Takes a new snapshot, which has the statement's earlier changes. */
+  private void addPartitions(AddPartitionsContext change, List<PartitionDefinition> definitions) {
+    List<PartitionDefinition> partitions = definitions;
+    if (change.temporary != null) {
+      batch.flushBeforeTemporaryAddition(definitions);
+      partitions = getTemporaryPartitions().definePartitions(definitions);
+    }
+    addCommand(
+        Command.newBuilder()
+            .setConditional(
+                change.partitionDefinition() != null
+                    && change.partitionDefinition().ifNotExists() != null)
+            .setAddPartitions(
+                Command.AddPartitions.newBuilder()
+                    .setTableId(table.id())
+                    .addAllPartitions(partitions)),
+        partitions.stream().map(PartitionDefinition::getName).toList());
+  }
+
   private TemporaryPartitions getTemporaryPartitions() {
-    context.discardImage();
     return new TemporaryPartitions(context, context.getImage().catalog().getTable(table.id()));
   }
 
   private void dropPartition(DropPartitionContext change) {
-    context.executeCommand(
+    String partitionName = decodeIdentifier(change.identifier());
+    addCommand(
         Command.newBuilder()
+            .setConditional(change.ifExists() != null)
             .setDropPartitions(
                 Command.DropPartitions.newBuilder()
                     .setTableId(table.id())
-                    .addNames(decodeIdentifier(change.identifier()))
-                    .setForce(change.force != null)));
+                    .addNames(partitionName)
+                    .setForce(change.force != null)),
+        List.of(partitionName));
+  }
+
+  private void dropTemporaryPartition(SqlParser.DropTemporaryPartitionContext change) {
+    List<String> partitionNames = List.of(decodeIdentifier(change.identifier()));
+    batch.flushIfChanged(partitionNames);
+    boolean ifExists = change.ifExists() != null;
+    Errors.ignoreErrorsIf(
+        ifExists,
+        () ->
+            addCommand(
+                getTemporaryPartitions().decodeDrop(change).setConditional(ifExists),
+                partitionNames),
+        ErrorCode.PARTITION_NOT_FOUND);
+  }
+
+  private void replacePartitions(SqlParser.ReplacePartitionsContext change) {
+    List<String> partitionNames = new ArrayList<>(Clauses.decodePartitionNames(change.replaced));
+    partitionNames.addAll(Clauses.decodePartitionNames(change.replacements));
+    batch.flushIfChanged(partitionNames);
+    addCommand(getTemporaryPartitions().decodeReplacement(change), partitionNames);
   }
 
   private void renamePartition(String partitionName, String newName) {
-    context.executeCommand(
+    addCommand(
         Command.newBuilder()
             .setRenamePartition(
                 Command.RenamePartition.newBuilder()
                     .setTableId(table.id())
                     .setName(partitionName)
-                    .setNewName(newName)));
+                    .setNewName(newName)),
+        List.of(partitionName, newName));
   }
 
   private void renameTable(String newName) {
     CatalogStatements.checkRenamePrivileges(context, name, name.withTable(newName));
-    context.executeCommand(
+    addCommand(
         Command.newBuilder()
             .setRenameTable(
-                Command.RenameTable.newBuilder().setTableId(table.id()).setNewName(newName)));
+                Command.RenameTable.newBuilder().setTableId(table.id()).setNewName(newName)),
+        List.of());
+    name = name.withTable(newName);
   }
 
   private void replaceTable(ReplaceTableContext change) {
@@ -201,12 +211,16 @@ public final class AlterTableStatement {
     if (dropsTable) {
       context.checkPrivilege(Privilege.DROP_PRIV, name);
     }
-    context.executeCommand(
+    long otherId = context.getTable(Privilege.ALTER_PRIV, otherName).id();
+    addCommand(
         Command.newBuilder()
+            .addResolvedTables(otherName.toResolvedTable(otherId))
             .setSwapTables(
                 Command.SwapTables.newBuilder()
                     .setTableId(table.id())
-                    .setOtherTableId(context.getTable(Privilege.ALTER_PRIV, otherName).id())
-                    .setDropTable(dropsTable)));
+                    .setOtherTableId(otherId)
+                    .setDropTable(dropsTable)),
+        List.of());
+    name = otherName;
   }
 }

@@ -123,18 +123,15 @@ public final class CatalogStatements {
   private void dropRelation(DropTableContext statement) {
     TableName name = context.resolveTableName(statement.qualifiedName());
     context.checkPrivilege(Privilege.DROP_PRIV, name);
-    context.executeCommand(
-        statement.view != null
-            ? Command.newBuilder()
-                .setDropView(
-                    Command.DropView.newBuilder()
-                        .setDatabase(name.database())
-                        .setName(name.table()))
-            : Command.newBuilder()
-                .setDropTable(
-                    Command.DropTable.newBuilder()
-                        .setTableId(context.getTable(Privilege.DROP_PRIV, name).id())
-                        .setForce(statement.force != null)));
+    Command.Builder command = Command.newBuilder();
+    if (statement.view != null) {
+      command.getDropViewBuilder().setDatabase(name.database()).setName(name.table());
+    } else {
+      long tableId = context.getTable(Privilege.DROP_PRIV, name).id();
+      command.addResolvedTables(name.toResolvedTable(tableId));
+      command.getDropTableBuilder().setTableId(tableId).setForce(statement.force != null);
+    }
+    context.executeCommand(command);
   }
 
   private void truncateTable(TruncateTableContext statement) {
@@ -147,7 +144,10 @@ public final class CatalogStatements {
             .addAllPartitionNames(Clauses.decodePartitionNames(statement.partitionSelection()))
             .setForce(statement.force != null);
     try {
-      context.executeCommand(Command.newBuilder().setTruncate(truncation));
+      context.executeCommand(
+          Command.newBuilder()
+              .addResolvedTables(name.toResolvedTable(table.id()))
+              .setTruncate(truncation));
     } catch (YardmasterException e) {
       if (e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         context.markRowsCommitted();
@@ -194,10 +194,11 @@ public final class CatalogStatements {
   }
 
   private void recoverPartition(RecoverPartitionContext statement) {
-    Table table =
-        context.getTable(Privilege.ALTER_PRIV, context.resolveTableName(statement.qualifiedName()));
+    TableName name = context.resolveTableName(statement.qualifiedName());
+    Table table = context.getTable(Privilege.ALTER_PRIV, name);
     context.executeCommand(
         Command.newBuilder()
+            .addResolvedTables(name.toResolvedTable(table.id()))
             .setRecover(
                 decodeRecovery(
                         Kind.PARTITION,

@@ -56,18 +56,17 @@ record TemporaryPartitions(StatementContext context, Table table) {
     return staging.build();
   }
 
-  void dropPartition(DropTemporaryPartitionContext clause) {
+  Command.Builder decodeDrop(DropTemporaryPartitionContext clause) {
     PartitionIndex.Entry entry =
         selectPartitions(List.of(decodeIdentifier(clause.identifier()))).getFirst();
-    context.executeCommand(
-        Command.newBuilder()
-            .setDropTemporaryPartitions(
-                Command.DropTemporaryPartitions.newBuilder()
-                    .addPartitionIds(entry.id())
-                    .setForce(clause.force != null)));
+    return Command.newBuilder()
+        .setDropTemporaryPartitions(
+            Command.DropTemporaryPartitions.newBuilder()
+                .addPartitionIds(entry.id())
+                .setForce(clause.force != null));
   }
 
-  void replacePartitions(ReplacePartitionsContext clause) {
+  Command.Builder decodeReplacement(ReplacePartitionsContext clause) {
     Map<String, String> properties = Clauses.decodeProperties(clause.propertiesClause());
     boolean needsEqualKeys = Clauses.removeFlag(properties, "strict_range", true);
     boolean usesTemporaryNames = Clauses.removeFlag(properties, "use_temp_partition_name", false);
@@ -108,7 +107,7 @@ record TemporaryPartitions(StatementContext context, Table table) {
           .setPartitionId(replacements.get(index).id())
           .setNewName(nameSources.get(index).name());
     }
-    context.executeCommand(Command.newBuilder().setReplacePartitions(command));
+    return Command.newBuilder().setReplacePartitions(command);
   }
 
   private List<PartitionIndex.Entry> selectPartitions(List<String> names) {

@@ -5,6 +5,7 @@ import static io.yardmaster.statement.support.Errors.checkValid;
 
 import com.google.common.base.CharMatcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.sql.grammar.SqlParser.QualifiedNameContext;
 import java.util.List;
 
@@ -54,6 +55,15 @@ public record TableName(String database, String table) {
 
   public TableName withTable(String otherTable) {
     return new TableName(database, otherTable);
+  }
+
+  /** Returns the precondition of a command that this is still the name of {@code tableId}. */
+  public Command.ResolvedTable toResolvedTable(long tableId) {
+    return Command.ResolvedTable.newBuilder()
+        .setTableId(tableId)
+        .setDatabaseName(database)
+        .setTableName(table)
+        .build();
   }
 
   @Override

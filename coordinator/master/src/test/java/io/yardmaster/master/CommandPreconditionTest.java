@@ -1,0 +1,123 @@
+package io.yardmaster.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.JournalRecord;
+import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.protocol.Column;
+import io.yardmaster.protocol.KeyModel;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands with resolved table names, or with several steps, beside other records. */
+class CommandPreconditionTest extends ActiveMasterTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void refusesDropBehindSwapInFlight(int level) {
+    raiseFeatureLevel(level);
+    Command.Builder swap = Command.newBuilder();
+    swap.getSwapTablesBuilder().setTableId(liveId).setOtherTableId(stagingId);
+    var _ = sendCommand(swap);
+    Command.Builder drop = resolveStaging();
+    drop.getDropTableBuilder().setTableId(stagingId);
+
+    assertThat(executeCommand(drop).getErrorCode()).isEqualTo("CONFLICT");
+    assertThat(term.getImage().catalog().getTable(DATABASE, "live").id()).isEqualTo(stagingId);
+  }
+
+  @Test
+  void repeatedRenameDoesNotConflictWithItself() {
+    Command.Builder rename = resolveStaging();
+    rename.getRenameTableBuilder().setTableId(stagingId).setNewName("old");
+
+    assertThat(executeTwice(rename).getErrorCode()).isEmpty();
+  }
+
+  @Test
+  void refusesAllStepsBehindPrecommitInFlight() {
+    createPartitions();
+    var _ = sendCommit(createPrecommit());
+
+    Outcome outcome =
+        executeCommand(Command.newBuilder().addSteps(createDrop("q")).addSteps(createDrop("p")));
+
+    assertThat(outcome.getErrorMessage()).contains("pre-committed");
+    assertThat(listPartitions()).hasSize(2);
+  }
+
+  @Test
+  void appliesStepsOfRepeatedRequestOnce() {
+    createPartitions();
+    Command.Builder exchange =
+        Command.newBuilder()
+            .addSteps(createRename("p", "r"))
+            .addSteps(createRename("q", "p"))
+            .addSteps(createRename("r", "q"));
+
+    assertThat(executeTwice(exchange).getErrorCode()).isEmpty();
+    assertThat(listPartitions()).extracting(PartitionIndex.Entry::name).containsExactly("q", "p");
+  }
+
+  @Test
+  void journalsLargeStepsInOneEntry() {
+    createPartitions();
+    String longName = "n".repeat(300_000);
+    long barrierIndex = term.getImage().journalIndex() + 1;
+
+    Outcome outcome =
+        executeCommand(
+            Command.newBuilder()
+                .addSteps(createRename("p", longName))
+                .addSteps(createRename(longName, "r")));
+
+    assertThat(outcome.getErrorCode()).isEmpty();
+    assertThat(term.getImage().journalIndex()).isEqualTo(barrierIndex + 1);
+  }
+
+  private void createPartitions() {
+    raiseFeatureLevel(3);
+    recreateLiveTable(KeyModel.DUPLICATE, Column.newBuilder());
+    addPartition("q", 1);
+  }
+
+  private List<PartitionIndex.Entry> listPartitions() {
+    return term.getImage().catalog().getTable(liveId).partitions().getEntries();
+  }
+
+  /** Returns the outcome of a second attempt that is sent while the first is in flight. */
+  private Outcome executeTwice(Command.Builder command) {
+    JournalRecord.Builder record = JournalRecord.newBuilder();
+    record.getCommandBuilder().setRequestId(ByteString.copyFrom(new byte[16])).setCommand(command);
+    var _ = sendRecord(record);
+    return awaitOutcome(sendRecord(record));
+  }
+
+  private Command.Builder resolveStaging() {
+    Command.Builder command = Command.newBuilder();
+    command
+        .addResolvedTablesBuilder()
+        .setTableId(stagingId)
+        .setDatabaseName(DATABASE)
+        .setTableName("staging");
+    return command;
+  }
+
+  private Command.Builder createDrop(String name) {
+    return Command.newBuilder()
+        .setDropPartitions(Command.DropPartitions.newBuilder().setTableId(liveId).addNames(name));
+  }
+
+  private Command.Builder createRename(String name, String newName) {
+    return Command.newBuilder()
+        .setRenamePartition(
+            Command.RenamePartition.newBuilder()
+                .setTableId(liveId)
+                .setName(name)
+                .setNewName(newName));
+  }
+}

@@ -1,0 +1,14 @@
+# HISTORY-20: a failed `ALTER TABLE` kept its earlier partition clauses
+
+- **Found by** an independent tester (a model) of the core.
+- **Symptom.** `DROP PARTITION p1 FORCE, RENAME PARTITION p2 p1, DROP PARTITION p3` beside a pre-commit in `p3` told the client to retry, and
+  the retry purged the former `p2`. Two `REPLACE PARTITION` clauses gave "Nothing was replaced" after the first had been.
+- **Cause.** Each clause was a request of its own.
+- **Fix.** `ClauseBatch` sends the clauses as the steps of one request. With no commit or other command in flight, the master previews and checks
+  each step on the result of the previous one, and then journals all of them in one entry. Records and replay are unchanged. Earlier masters do
+  not know such a request, so it needs level 3.
+- **Cost.** All commits wait for two journal round trips during a statement with several such clauses.
+- **Test.** `replacement.test`, `CommandPreconditionTest`.
+- **Remains.** Commands for temporary partitions carry ids and versions, which do not exist before an earlier clause has been replayed. A clause
+  that depends on one therefore starts a second request, as every clause does below level 3. The error then names the applied clauses, with a
+  code that clients do not retry. The tests of `PartialAlterTest` are expected to fail.
