@@ -6,4 +6,4 @@ Found by an independent tester (a model) of request histories. The voters reboot
 - **Fix:** If a node has an epoch of that range or a later one, the master reports a loss, unless its own process got the order. This holds whichever member passed the term on.
 - **Cost:** A second forced recovery from the same old disks needs another order if a voter without one is elected. Reads after a forced recovery wait until the nodes' epochs are read.
 - **Test:** `ForcedRecoveryIdsTest.reportsLossIfTermMayBeThatOfForgottenRecovery`.
-- **Remains:** The check needs a node that answers within a minute, and that no later recovery into a new journal has fenced. That was only read, and has no test.
+- **Second fix:** The term still counted as an order if every node was silent or fenced by another journal. A master without its own order now reports a loss then too: `ForcedRecoveryIdsTest.reportsLossWithoutOrderIfNoNodeHasEpochOfThisJournal`. So a forced recovery without running nodes can need a second order. This case was not shown on real processes: in the one attempt, an only voter already waited for the operator.

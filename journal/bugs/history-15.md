@@ -8,3 +8,4 @@
 - **Test.** `ForcedRecoveryIdsTest.repeatsLossReportThatNoNodeConfirms`.
 - **Second fix.** The tester also saw a running observer skip one entry after such a restore, because the restored voters reuse the outdated master's term. An observer now exits, and is refilled, if that term continues without its report: `ConfirmationTest.observerOfOutdatedJournalStopsIfItsTermContinuesWithoutReport`.
 - **Remains.** An observer that missed the report cannot tell the two leaders apart, and only the [metadata digest](rb9.md) stops it. So the manual says to stop the observers.
+  A test with one voter and one observer did not reproduce it, and was not kept.

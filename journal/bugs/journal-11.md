@@ -7,3 +7,4 @@ Found by an independent tester (a model) of the journal. It advised `force-recov
 - **Cost:** None.
 - **Test:** `VoterStateLossTest.firstVoterOfGrownClusterRecoversWithItsOriginalPeers`.
 - **Remains:** While no other voter reaches it, it cannot know of them, and gives the same advice.
+  The long `unreachedFirstVoterOfGrownClusterFindsLeader` shows it.

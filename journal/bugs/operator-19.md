@@ -7,3 +7,4 @@
 - **Cost.** None.
 - **Test.** `ChangedNodeRecoveryTest`.
 - **Remains.** With one replica for each tablet, a purge cannot be told from a lost tablet. The error says which lines to remove.
+  `PlacementRecoveryTest.recognizesPurgedPartitionWithOneReplica` shows it.

@@ -6,5 +6,5 @@
 - **Fix.** The command replays the disk's snapshot and whole log itself (`JournalCopy`), so the coordinator may also be stopped.
 - **Cost.** It needs access to the data directory, and a running storage node.
 - **Test.** `StaleExportTest`.
-- **Remains.** A snapshot that the coordinator writes meanwhile can fail the command, which must then be repeated.
-  No fix was tried: the command reads the files of another process, which does not retain them for it.
+- **Second fix.** A snapshot that the coordinator wrote meanwhile failed the command: 5 of 12 times with a snapshot every 100 entries. The replay now restarts, up to
+  10 times, if the files have changed or the snapshot was replaced while it was loaded: `StoredJournalTest`.

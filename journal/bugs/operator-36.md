@@ -6,4 +6,4 @@
 - **Fix.** The check takes the type that is not the probe's.
 - **Cost.** None.
 - **Test.** `RecoveredStateTest.reportsColumnsThatWereAddedAndLoadedAfterTheBackup`.
-- **Remains.** Nothing checks the type that an operator gives such a column. Queries of it then fail with an error that names the right one. No fix was tried.
+- **Second fix.** Nothing checked the type that an operator gave such a column. The same scan now reads the manifest's columns that are newer than the replicas, and a mismatch is `WRONG_SCHEMA`: `RecoveredStateTest.refusesALaterColumnWithAWrongType`. Only partitions with later loads are scanned.

@@ -76,7 +76,10 @@ public record Adoption(
       new LabelImporter(cluster, tier.progress())
           .importLabels(
               createStep().build(),
-              reader.streamLabelBatches().map(plan.target()::removeLostLabels));
+              reader
+                  .streamLabelBatches()
+                  .map(plan.target()::removeLostLabels)
+                  .map(plan.target()::markRemovedLoads));
       if (!reader.readDigest().equals(plan.manifestDigest())) {
         throw new YardmasterException(
             ErrorCode.CONFLICT,

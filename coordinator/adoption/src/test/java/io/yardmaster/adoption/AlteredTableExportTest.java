@@ -51,6 +51,9 @@ class AlteredTableExportTest {
       fixture.runCommand("export --output " + manifestFile).requireSuccess();
       fixture.testCluster.replaceCoordinators();
       fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+      if (featureLevel == 2) {
+        assertVersionThreeIsRefused(fixture, manifestFile);
+      }
       fixture.runCommand("adopt run --manifest " + manifestFile).requireSuccess();
 
       assertThat(executeSql(fixture, "SELECT * FROM freight.daily"))
@@ -66,6 +69,17 @@ class AlteredTableExportTest {
       }
       assertThat(executeSql(fixture, "SELECT day FROM freight.daily"))
           .containsExactly(Map.of("day", "2"));
+    }
+  }
+
+  private static void assertVersionThreeIsRefused(CutOverFixture fixture, Path manifestFile)
+      throws IOException {
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    editor.getLine("header", 0).put("format_version", 3);
+    Path editedFile = editor.writeFile(fixture.resolveFile("version-3.jsonl"));
+    for (String command : List.of("adopt preload", "adopt run")) {
+      CutOverFixture.assertRefused(
+          fixture.runCommand(command + " --manifest " + editedFile), "needs feature level 3");
     }
   }
 

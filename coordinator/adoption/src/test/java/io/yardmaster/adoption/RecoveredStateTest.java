@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.ProgramResult;
 import io.yardmaster.testing.TestCluster;
@@ -33,6 +34,7 @@ class RecoveredStateTest {
   private JsonNode temporaryReply;
   private ProgramResult checkResult;
   private ProgramResult foreignExportResult;
+  private ProgramResult addedColumnResult;
 
   @BeforeAll
   void recoverCluster() throws IOException {
@@ -67,6 +69,7 @@ class RecoveredStateTest {
 
     fixture.testCluster.replaceCoordinators();
     fixture.runCommand("adopt fence --manifest " + manifestFile).requireSuccess();
+    addedColumnResult = checkWithAddedColumns(manifestFile);
     ManifestEditor editor = ManifestEditor.readFile(manifestFile);
     editor.lines().stream()
         .filter(line -> line.has("ddl"))
@@ -87,6 +90,23 @@ class RecoveredStateTest {
         CutOverFixture.TIMEOUT,
         "a load",
         () -> loadRows("scans", Map.of(), "2").path("Status").asText().equals("Success"));
+  }
+
+  /** Adds the later columns of table 'extended', of which {@code weight} gets a wrong type. */
+  private ProgramResult checkWithAddedColumns(Path manifestFile) throws IOException {
+    ManifestEditor editor = ManifestEditor.readFile(manifestFile);
+    for (ObjectNode line : editor.lines()) {
+      String ddl = line.path("ddl").asText();
+      if (ddl.contains("extended")) {
+        line.put("ddl", ddl.replaceFirst("\n\\)", ", weight INT, depot VARCHAR(5))"))
+            .put("next_column_id", 4)
+            .withObjectProperty("column_ids")
+            .put("weight", 2)
+            .put("depot", 3);
+      }
+    }
+    return fixture.runCommand(
+        "adopt check --recover --manifest " + editor.writeFile(fixture.resolveFile("added.jsonl")));
   }
 
   private void createTables() {
@@ -190,6 +210,14 @@ class RecoveredStateTest {
     assertRetryReportsTruncation();
   }
 
+  @Test
+  void labelOfTemporaryPartitionIsExportedAsPossiblyRemoved() throws IOException {
+    assertThat(ManifestEditor.readFile(fixture.resolveFile("backup.jsonl")).lines())
+        .filteredOn(line -> line.path("possibly_removed").asBoolean())
+        .map(line -> line.path("label").asText())
+        .containsExactlyInAnyOrder("truncated", "visible");
+  }
+
   void assertRetryReportsTruncation() {
     assertThat(loadRows("truncated", Map.of("label", "truncated"), "1").path("Message").asText())
         .contains("may have removed its rows");
@@ -239,6 +267,13 @@ class RecoveredStateTest {
         .containsPattern("RISK UNKNOWN_COLUMN.*'extended'.*column_id=3 .*STRING")
         .containsPattern("RISK UNKNOWN_COLUMN.*'totals'.*column_id=2 .*BIGINT.*SUM")
         .doesNotContain("UNSAMPLED_NODE");
+  }
+
+  @Test
+  void refusesALaterColumnWithAWrongType() {
+    assertThat(addedColumnResult.output())
+        .containsPattern("ERROR WRONG_SCHEMA.*'extended'.*column_id=2 .*BIGINT")
+        .doesNotContainPattern("'extended'.*column_id=3");
   }
 
   @Test

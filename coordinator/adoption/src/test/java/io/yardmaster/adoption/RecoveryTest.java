@@ -171,6 +171,20 @@ class RecoveryTest {
     fixture.verifyRepair();
   }
 
+  @Test
+  @Order(4)
+  void retryLearnsThatRecoveryEmptiedAPartitionOfItsTable() {
+    assertThat(retryLoad("dropped")).contains("may have removed its rows");
+    assertThat(retryLoad("gap")).contains("gap-before").doesNotContain("removed");
+  }
+
+  private String retryLoad(String table) {
+    return fixture
+        .loadRows(table, table + "-before", List.of(new LegacyRow(0, 1, 1)))
+        .path("Message")
+        .asText();
+  }
+
   @ParameterizedTest
   @CsvSource({"committed-later, VISIBLE", "still-prepared, PRECOMMITTED", "aborted-later, UNKNOWN"})
   @Order(5)

@@ -17,8 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Recovers a single coordinator from backups of unusual tables, and twice from the same one. */
 @Tag("long")
@@ -84,9 +82,6 @@ class RepeatedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "OPERATOR-36: the type that an operator gives a later column is not checked",
-      withExceptions = AssertionFailedError.class)
   void refusesALaterColumnWithAWrongType() throws IOException {
     fixture.runCommand("export --output " + manifestFile).requireSuccess();
     executeSql(

@@ -4,6 +4,7 @@ import io.yardmaster.common.Epochs;
 import io.yardmaster.master.term.Term;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.protocol.NodeInfo;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -16,7 +17,9 @@ final class ForcedRecovery {
   private final LongConsumer callback;
   private long highestEpoch;
 
-  /** {@code callback} gets the highest epoch that a node has from a master of this journal. */
+  /**
+   * {@code callback} gets the highest epoch that a node has from a master of this journal, or 0.
+   */
   ForcedRecovery(Term term, LongConsumer callback) {
     this.term = term;
     this.callback = callback;
@@ -29,12 +32,21 @@ final class ForcedRecovery {
   }
 
   /**
-   * Returns whether a forgotten recovery has used the range of {@code raftTerm}. The term then
-   * proves no order, because any member that knows that recovery can have passed it on.
+   * Returns why {@code raftTerm} may be in the range of a forgotten recovery, or empty if {@code
+   * nodeEpoch} rules that out. The term then proves no order, because any member that knows that
+   * recovery can have passed it on.
    */
-  static boolean isTermRangeUsed(MetadataImage image, long raftTerm, long nodeEpoch) {
-    return Epochs.countForcedRecoveries(nodeEpoch, image.cluster().getEpochOffset() + raftTerm)
-        <= 0;
+  static Optional<String> findTermReuse(MetadataImage image, long raftTerm, long nodeEpoch) {
+    if (nodeEpoch == 0 && !image.nodes().isEmpty()) {
+      return Optional.of(
+          "term=%d belongs to a forced recovery that the journal lacks, and every node is silent or has another journal's epoch"
+              .formatted(raftTerm));
+    }
+    return Epochs.countForcedRecoveries(nodeEpoch, image.cluster().getEpochOffset() + raftTerm) > 0
+        ? Optional.empty()
+        : Optional.of(
+            "a node has epoch=%d of a forced recovery, and the journal ends in epoch=%d"
+                .formatted(nodeEpoch, image.epoch()));
   }
 
   void readEpochs() {

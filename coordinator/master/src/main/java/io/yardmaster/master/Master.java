@@ -164,15 +164,12 @@ public final class Master implements LeadershipListener {
 
   private void finishForcedRecovery(
       Term checkTerm, long raftTerm, Optional<PendingConfirmation> confirmation, long nodeEpoch) {
-    MetadataImage image = checkTerm.getImage();
+    Optional<String> evidence =
+        ForcedRecovery.findTermReuse(checkTerm.getImage(), raftTerm, nodeEpoch);
     if (confirmation.isPresent()
         && !confirmation.get().hasRecoveryOrder(raftTerm)
-        && ForcedRecovery.isTermRangeUsed(image, raftTerm, nodeEpoch)) {
-      confirmation
-          .get()
-          .reportLoss(
-              "a node has epoch=%d of a forced recovery, and the journal ends in epoch=%d"
-                  .formatted(nodeEpoch, image.epoch()));
+        && evidence.isPresent()) {
+      confirmation.get().reportLoss(evidence.get());
       return;
     }
     confirmation.ifPresent(PendingConfirmation::confirmJournal);

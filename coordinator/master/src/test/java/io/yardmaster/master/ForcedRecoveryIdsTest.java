@@ -100,6 +100,19 @@ class ForcedRecoveryIdsTest {
     assertThat(history.image().epoch() == 1).isEqualTo(expectsLossReport);
   }
 
+  @Test
+  void reportsLossWithoutOrderIfNoNodeHasEpochOfThisJournal() {
+    StubConfirmation confirmation =
+        new StubConfirmation(
+            /* hasOrder= */ false, /* hasLossReport= */ false, new CompletableFuture<>());
+
+    History history =
+        startMaster(FORCED_TERM, 3, Epochs.getNextFenceEpoch(FORCED_TERM), confirmation);
+
+    assertThat(confirmation.lossReport()).isDone();
+    assertThat(history.image().epoch()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2, FORCED_TERM})
   void repeatsLossReportThatNoNodeConfirms(long raftTerm) {

@@ -8,6 +8,7 @@ import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,12 +23,15 @@ import java.util.stream.Collectors;
  * @param versions by storage partition id and tablet version: the transactions above the manifest's
  *     visible versions
  * @param lostTxnIds the manifest's pre-committed transactions whose outcome is unknown
+ * @param emptiedTableIds the tables with a partition that was dropped or truncated after the
+ *     manifest
  */
 public record TargetState(
     Map<Long, ObservedPartition> partitions,
     List<UnfinishedTransaction> transactions,
     Map<Long, Map<Long, VersionSource>> versions,
-    Set<Long> lostTxnIds) {
+    Set<Long> lostTxnIds,
+    Set<Long> emptiedTableIds) {
 
   /** The transaction of one version. */
   public record VersionSource(long txnId) {
@@ -52,7 +56,11 @@ public record TargetState(
       }
     }
     return new TargetState(
-        partitions, List.copyOf(manifest.unfinishedTransactions().values()), versions, Set.of());
+        partitions,
+        List.copyOf(manifest.unfinishedTransactions().values()),
+        versions,
+        Set.of(),
+        Set.of());
   }
 
   public Map<Long, VersionSource> getVersions(ObservedCounter counter) {
@@ -69,6 +77,18 @@ public record TargetState(
 
   public List<ExportedLabel> removeLostLabels(List<ExportedLabel> labels) {
     return labels.stream().filter(label -> !lostTxnIds.contains(label.getTxnId())).toList();
+  }
+
+  /** Sets {@code possibly_removed} in the labels of {@link #emptiedTableIds}. */
+  public List<ExportedLabel> markRemovedLoads(List<ExportedLabel> labels) {
+    return labels.stream()
+        .map(
+            label ->
+                emptiedTableIds.contains(label.getTableId())
+                        || !Collections.disjoint(emptiedTableIds, label.getReplacedTableIdsList())
+                    ? label.toBuilder().setPossiblyRemoved(true).build()
+                    : label)
+        .toList();
   }
 
   List<ObservedPartition> listPartitions(UnfinishedTransaction transaction) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -75,7 +76,13 @@ final class VersionRecovery {
                 status.getTxnId(), status.getFirstLabel()));
       }
     }
-    return new TargetState(partitions, precommitted, versionsByCounter, lostTxnIds);
+    Set<Long> emptiedTableIds =
+        listed.partitions().values().stream()
+            .filter(this::isDropped)
+            .map(observed -> observed.table().id())
+            .collect(Collectors.toSet());
+    return new TargetState(
+        partitions, precommitted, versionsByCounter, lostTxnIds, emptiedTableIds);
   }
 
   /** A journaled pre-commit is written under another txn_id, so any later version may hold it. */

@@ -61,7 +61,9 @@ public final class AdoptCommand implements Subcommand {
           Path manifestFile)
       throws IOException {
     try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
-      checkNotInUse(cluster.fetchImage(false));
+      MetadataImage image = cluster.fetchImage(false);
+      checkNotInUse(image);
+      checkFeatureLevel(image, manifestFile);
       new LabelImporter(cluster, new Progress(command.commandLine().getErr()))
           .preloadLabels(manifestFile);
       printResult("Imported the labels of " + manifestFile);
@@ -126,10 +128,12 @@ public final class AdoptCommand implements Subcommand {
           "Checks a manifest against the fenced nodes, and imports it into newly bootstrapped coordinators. Repeat it if it is interrupted.")
   void runAdoption(@Mixin ConfigOption config, @Mixin ManifestOptions options) throws IOException {
     try (ClusterConnection cluster = new ClusterConnection(config.loadSettings())) {
-      if (isAdopted(cluster.fetchImage(false), options.manifestFile)) {
+      MetadataImage image = cluster.fetchImage(false);
+      if (isAdopted(image, options.manifestFile)) {
         printResult("The coordinators have already adopted " + options.manifestFile);
         return;
       }
+      checkFeatureLevel(image, options.manifestFile);
       StorageTier tier = createTier(cluster);
       AdoptionPlan plan = options.planAdoption(config.loadSettings(), cluster, tier);
       reportFindings(plan.findings(), options.acceptedKinds, MAX_FINDINGS_PER_KIND_IN_RUN);
@@ -213,6 +217,12 @@ public final class AdoptCommand implements Subcommand {
       throw new YardmasterException(
           ErrorCode.CONFLICT,
           "The coordinators have had backends or databases; an adoption needs newly bootstrapped ones");
+    }
+  }
+
+  private static void checkFeatureLevel(MetadataImage image, Path manifestFile) throws IOException {
+    try (ManifestReader reader = new ManifestReader(manifestFile)) {
+      reader.findOrigin().ifPresent(origin -> origin.checkFeatureLevel(image));
     }
   }
 

@@ -60,7 +60,11 @@ public final class ManifestReader implements Closeable {
     try {
       return lines.hasNextValue() && lines.nextValue() instanceof HeaderLine header
           ? Optional.of(
-              new ManifestOrigin(header.clusterId(), header.epoch(), header.journalIndex()))
+              new ManifestOrigin(
+                  header.formatVersion(),
+                  header.clusterId(),
+                  header.epoch(),
+                  header.journalIndex()))
           : Optional.empty();
     } catch (JsonProcessingException | CharacterCodingException _) {
       return Optional.empty();

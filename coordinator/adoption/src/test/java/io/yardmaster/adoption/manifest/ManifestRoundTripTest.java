@@ -1,5 +1,6 @@
 package io.yardmaster.adoption.manifest;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -11,11 +12,13 @@ import com.google.protobuf.Message;
 import io.yardmaster.adoption.check.ExportCheck;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.history.History;
+import io.yardmaster.metadata.history.LoadPresence;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.ImageEntry;
 import io.yardmaster.metadata.proto.ImportStep;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.snapshot.ImageEncoder;
 import java.io.IOException;
@@ -127,6 +130,7 @@ class ManifestRoundTripTest {
           assertThat(target.listLabels())
               .as(description)
               .containsExactlyElementsOf(source.listLabels());
+          assertRemovalsAreKept(source, target, description);
           labels.addAll(source.listLabels());
         }
       }
@@ -140,6 +144,31 @@ class ManifestRoundTripTest {
     assertThat(labels)
         .anyMatch(ExportedLabel::getPossiblyRemoved)
         .anyMatch(label -> label.getReplacedTableIdsCount() > 0);
+  }
+
+  /** A retry into any table gets a plain FINISHED only if it did so before the export. */
+  private static void assertRemovalsAreKept(
+      MetadataGenerator source, MetadataGenerator target, String description) {
+    for (ExportedLabel label : target.listLabels()) {
+      for (long tableId :
+          Iterables.concat(List.of(label.getTableId()), label.getReplacedTableIdsList())) {
+        if (!label.getPossiblyRemoved()
+            && target.getImage().catalog().tables().containsKey(tableId)
+            && target.getHistory().getTransaction(label.getTxnId()).getState()
+                != TransactionState.PRECOMMITTED
+            && getPresence(target.getHistory(), label, tableId) == LoadPresence.PRESENT) {
+          assertThat(getPresence(source.getHistory(), label, tableId))
+              .as("%s, tableId=%d, %s", description, tableId, label)
+              .isEqualTo(LoadPresence.PRESENT);
+        }
+      }
+    }
+  }
+
+  private static LoadPresence getPresence(History history, ExportedLabel label, long tableId) {
+    return history.getLoadPresence(
+        history.getTransaction(label.getTxnId()),
+        requireNonNull(history.image().catalog().tables().get(tableId)));
   }
 
   private Path exportManifest(MetadataGenerator source) throws IOException {

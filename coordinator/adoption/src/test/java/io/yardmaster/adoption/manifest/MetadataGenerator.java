@@ -100,8 +100,12 @@ final class MetadataGenerator {
     return image;
   }
 
+  History getHistory() {
+    return new History(new VersionedStore(store, image.journalIndex()), image);
+  }
+
   List<ExportedLabel> listLabels() {
-    History history = new History(new VersionedStore(store, image.journalIndex()), image);
+    History history = getHistory();
     return image.catalog().databases().keySet().stream()
         .flatMap(id -> ExportService.readLabelPage(history, id, "").stream())
         .toList();

@@ -13,11 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** S11 and F3. */
 class VoterStateLossTest extends JournalFixture {
@@ -281,6 +285,40 @@ class VoterStateLossTest extends JournalFixture {
   @ParameterizedTest
   @EnumSource(names = {"SNAPSHOT_DAMAGED", "EMPTY"})
   void firstVoterOfGrownClusterRecoversWithItsOriginalPeers(DiskFault fault) throws IOException {
+    TestMember firstVoter = growCluster();
+
+    injectFault(firstVoter, fault);
+    firstVoter.start();
+
+    appendLines(1);
+    assertNothingLost();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "JOURNAL-11: the first voter learns of the others only from their calls",
+      withExceptions = AssertionFailedError.class)
+  void unreachedFirstVoterOfGrownClusterFindsLeader() throws IOException {
+    TestMember firstVoter = growCluster();
+    injectFault(firstVoter, DiskFault.SNAPSHOT_DAMAGED);
+    listOthers(firstVoter).forEach(voter -> voter.blockCallsTo(firstVoter));
+    appendLines(1);
+
+    firstVoter.start();
+
+    BooleanSupplier hasStartedRepair =
+        () -> !listFiles(firstVoter.journalDirectory.root(), "damaged-*").isEmpty();
+    waitUntil(
+        "the voter repairs its disk or waits for an operator",
+        () ->
+            hasStartedRepair.getAsBoolean()
+                || firstVoter.getJournal().getStatus().detail().contains("force-recovery"));
+    assertThat(hasStartedRepair.getAsBoolean()).isTrue();
+  }
+
+  /** Returns the first voter, whose log no longer has the addition of the other two. */
+  private TestMember growCluster() {
     settings = settings.with(ConsensusSettings.SNAPSHOT_ENTRY_COUNT, "50");
     TestMember firstVoter = startCluster(1);
     for (int i = 0; i < 2; i++) {
@@ -292,12 +330,7 @@ class VoterStateLossTest extends JournalFixture {
       appendUntilNextSnapshot(firstVoter);
     }
     assertNothingLost();
-
-    injectFault(firstVoter, fault);
-    firstVoter.start();
-
-    appendLines(1);
-    assertNothingLost();
+    return firstVoter;
   }
 
   private static void injectFault(TestMember member, DiskFault fault) throws IOException {

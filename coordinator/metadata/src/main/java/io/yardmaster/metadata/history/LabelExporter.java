@@ -2,12 +2,12 @@ package io.yardmaster.metadata.history;
 
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
-import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ExportedLabel;
 import io.yardmaster.metadata.proto.LabelStatus;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Describes the labels of one scan for a manifest. Not thread-safe. */
 final class LabelExporter {
@@ -30,14 +30,15 @@ final class LabelExporter {
 
   ExportedLabel exportLabel(long databaseId, LabelStatus label) {
     long tableId = locator.getExportedTableId(label);
+    List<Long> otherTableIds =
+        writesVersion3() ? locator.listOtherTableIds(label, tableId) : List.of();
     return ExportedLabel.newBuilder()
         .setDatabaseId(databaseId)
         .setTableId(tableId)
         .setTxnId(label.getTxnId())
         .setLabel(label.getLabel())
-        .setPossiblyRemoved(isPossiblyRemoved(label, tableId))
-        .addAllReplacedTableIds(
-            writesVersion3() ? locator.listOtherTableIds(label, tableId) : List.of())
+        .setPossiblyRemoved(writesVersion3() && isPossiblyRemoved(label, tableId, otherTableIds))
+        .addAllReplacedTableIds(otherTableIds)
         .build();
   }
 
@@ -45,24 +46,31 @@ final class LabelExporter {
     return image.supports(Feature.MANIFEST_VERSION_3) && image.isCutOverFinal();
   }
 
-  private boolean isPossiblyRemoved(LabelStatus label, long tableId) {
-    if (!writesVersion3()) {
-      return false;
-    }
-    Table table = image.catalog().tables().get(tableId);
-    // Reading the transaction is a random access, and matters only if the table has lost rows.
-    // A swap overwrites the events that show this.
-    if (table == null
-        || label.getState() != TransactionState.VISIBLE
-        || (table.events().getTruncateIndex() == 0
-            && table.events().getReplaceIndex() == 0
-            && table.events().getPartitionRemovalIndex() == 0)) {
+  /**
+   * Reads the transaction, because a table's events omit the drop of a temporary partition and the
+   * removals at earlier feature levels. A manifest has one flag for all tables of a label.
+   */
+  private boolean isPossiblyRemoved(LabelStatus label, long tableId, List<Long> otherTableIds) {
+    if (label.getPossiblyRemoved() || label.getState() == TransactionState.PRECOMMITTED) {
       return label.getPossiblyRemoved();
     }
     TransactionStatus load =
         LoadLocator.restrictToLabel(history.getTransaction(label.getTxnId()), label);
-    LoadPresence presence = locator.getPresence(load, table);
-    return label.getPossiblyRemoved()
-        || (presence != LoadPresence.PRESENT && presence != LoadPresence.OTHER_TABLE);
+    // An imported load has no partitions, so nothing would report the drop of a temporary one.
+    if (load.getPartitionsList().stream()
+        .flatMap(write -> Stream.ofNullable(image.partitions().get(write.getPartitionId())))
+        .anyMatch(partition -> partition.definition().hasStaging())) {
+      return true;
+    }
+    return Stream.concat(Stream.of(tableId), otherTableIds.stream())
+        .flatMap(id -> Stream.ofNullable(image.catalog().tables().get(id)))
+        .anyMatch(
+            table ->
+                switch (locator.getPresence(load, table)) {
+                  case PRESENT -> false;
+                  // After several swaps, the loaded table no longer answers for the load.
+                  case OTHER_TABLE -> table.id() == load.getTableId();
+                  case POSSIBLY_REMOVED, PARTLY_REMOVED, REMOVED -> true;
+                });
   }
 }

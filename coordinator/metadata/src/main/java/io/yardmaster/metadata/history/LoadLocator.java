@@ -198,7 +198,7 @@ public final class LoadLocator {
       return LoadPresence.POSSIBLY_REMOVED;
     }
     return presence == LoadPresence.PRESENT
-            && load.getPartitionsCount() > 0
+            && mayHaveRows(load)
             && (joined.getPartitionRemovalIndex() > load.getJournalIndex()
                 || (load.getTableId() == table.id() && !hasLoadedPartition(table)))
         ? LoadPresence.POSSIBLY_REMOVED
@@ -242,9 +242,14 @@ public final class LoadLocator {
     if (table.events().getTruncateIndex() > journalIndex) {
       return LoadPresence.REMOVED;
     }
-    return load.getPartitionsCount() > 0 && table.events().getPartitionRemovalIndex() > journalIndex
+    return mayHaveRows(load) && table.events().getPartitionRemovalIndex() > journalIndex
         ? LoadPresence.POSSIBLY_REMOVED
         : LoadPresence.PRESENT;
+  }
+
+  /** An imported load has no journal index, and its manifest did not list its partitions. */
+  private static boolean mayHaveRows(TransactionStatus load) {
+    return load.getPartitionsCount() > 0 || load.getJournalIndex() == 0;
   }
 
   private LoadPresence getPresenceInPartitions(

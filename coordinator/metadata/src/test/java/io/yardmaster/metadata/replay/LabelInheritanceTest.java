@@ -146,6 +146,51 @@ class LabelInheritanceTest extends ReplayTestBase {
         .containsExactly(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void exportsRemovalOfPartition(int levelOfRemoval) {
+    raiseFeatureLevel(levelOfRemoval);
+    var _ = loadTable("events");
+    truncateTable("events", "p10");
+    raiseFeatureLevel(3);
+
+    assertThat(isExportedAsRemoved()).isTrue();
+  }
+
+  @Test
+  void exportsRemovalOfLoadThatIsNotYetVisible() {
+    raiseFeatureLevel(3);
+    Partition partition = image.getPartition(getTable("events").getPartition("p10").id());
+    var _ = commit(newCommit(partition, "batch", 1, 2, 3));
+    assertThat(isExportedAsRemoved()).isFalse();
+
+    truncateTable("events");
+
+    assertThat(isExportedAsRemoved()).isTrue();
+  }
+
+  @Test
+  void importedLoadMayBeInAnyRemovedPartition() {
+    raiseFeatureLevel(3);
+    TransactionStatus imported =
+        TransactionStatus.newBuilder().setTxnId(1).setTableId(getTable("events").id()).build();
+    TransactionStatus empty = imported.toBuilder().setJournalIndex(image.journalIndex()).build();
+    assertThat(getPresence(imported, "events")).isEqualTo("PRESENT");
+
+    truncateTable("events", "p10");
+
+    assertThat(getPresence(imported, "events")).isEqualTo("POSSIBLY_REMOVED");
+    assertThat(getPresence(empty, "events")).isEqualTo("PRESENT");
+  }
+
+  private boolean isExportedAsRemoved() {
+    return getHistory(image)
+        .streamLabelsAfter(databaseId, "")
+        .toList()
+        .getFirst()
+        .getPossiblyRemoved();
+  }
+
   @Test
   void truncationSurvivesReplacement() {
     raiseFeatureLevel(3);
