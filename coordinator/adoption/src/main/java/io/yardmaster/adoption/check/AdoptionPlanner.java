@@ -89,7 +89,8 @@ public final class AdoptionPlanner {
       tier.progress().printStep("Comparing the replicas with the manifest");
       Set<Long> reachedNodeIds =
           probe.nodes().stream().map(ReachedNode::id).collect(Collectors.toSet());
-      TargetState target = createTarget(manifest, replicas, reachedNodeIds);
+      TargetState target =
+          createTarget(manifest, replicas, reachedNodeIds, probe.failures().size());
       for (ObservedPartition observed : target.partitions().values()) {
         new VersionCheck(
                 observed, target, reachedNodeIds, recover ? probe.failures().size() : 0, findings)
@@ -185,7 +186,8 @@ public final class AdoptionPlanner {
   private TargetState createTarget(
       MetadataImage manifest,
       Map<Long, List<StoredReplica>> replicasByPartition,
-      Set<Long> reachedNodeIds) {
+      Set<Long> reachedNodeIds,
+      int unreachedNodeCount) {
     Map<Long, ObservedPartition> partitions = new TreeMap<>();
     for (Partition listed : manifest.partitions().values()) {
       List<StoredReplica> replicas = replicasByPartition.getOrDefault(listed.id(), List.of());
@@ -201,7 +203,7 @@ public final class AdoptionPlanner {
     }
     new LaterChangeCheck(tier, manifest.catalog(), defaultZone, findings)
         .checkPartitions(partitions);
-    return new VersionRecovery(target, reachedNodeIds, findings).recoverState();
+    return new VersionRecovery(target, reachedNodeIds, unreachedNodeCount, findings).recoverState();
   }
 
   /** Repair deletes the voting replicas above the factor in the table's {@code ddl}. */

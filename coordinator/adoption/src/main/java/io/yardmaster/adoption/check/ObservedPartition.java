@@ -1,5 +1,7 @@
 package io.yardmaster.adoption.check;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * A partition of a manifest, joined with what the nodes hold of it.
  *
  * @param usableReplicas by bucket: those that are placed, and neither corrupt nor quarantined
+ * @param unusableReplicas by bucket: those that are placed, and corrupt or quarantined
  * @param unplacedReplicas those that the partition's layout lacks
  * @param hasOnlyLeftovers whether all stored replicas, if there are any, are placed as quarantined
  */
@@ -28,6 +31,7 @@ public record ObservedPartition(
     Table table,
     Partition partition,
     List<List<StoredReplica>> usableReplicas,
+    ListMultimap<Integer, StoredReplica> unusableReplicas,
     List<StoredReplica> unplacedReplicas,
     boolean hasOnlyLeftovers) {
 
@@ -41,6 +45,8 @@ public record ObservedPartition(
       usableReplicas.add(new ArrayList<>(layout.getReplicationFactor()));
     }
     List<StoredReplica> unplacedReplicas = new ArrayList<>();
+    ImmutableListMultimap.Builder<Integer, StoredReplica> unusableReplicas =
+        ImmutableListMultimap.builder();
     int quarantinedCount = 0;
     for (StoredReplica replica : replicas) {
       int bucket = bucketsByTablet.getOrDefault(replica.info().getTabletId(), -1);
@@ -51,12 +57,20 @@ public record ObservedPartition(
         unplacedReplicas.add(replica);
       } else if (!layout.isWritable(slot)) {
         quarantinedCount++;
-      } else if (!replica.info().getCorrupt()) {
+        unusableReplicas.put(bucket, replica);
+      } else if (replica.info().getCorrupt()) {
+        unusableReplicas.put(bucket, replica);
+      } else {
         usableReplicas.get(bucket).add(replica);
       }
     }
     return new ObservedPartition(
-        table, partition, usableReplicas, unplacedReplicas, quarantinedCount == replicas.size());
+        table,
+        partition,
+        usableReplicas,
+        unusableReplicas.build(),
+        unplacedReplicas,
+        quarantinedCount == replicas.size());
   }
 
   public Stream<StoredReplica> streamUsableReplicas() {
@@ -116,6 +130,26 @@ public record ObservedPartition(
         .orElse(0L);
   }
 
+  /** Omits quarantined replicas. */
+  int countCorruptReplicas(int bucket) {
+    TabletLayout layout = partition.layout();
+    return (int)
+        unusableReplicas.get(bucket).stream()
+            .filter(replica -> layout.isWritable(layout.findSlot(bucket, replica.node().id())))
+            .count();
+  }
+
+  /** Returns whether a corrupt or quarantined replica has published a load. */
+  boolean hasLoadedUnusableReplica() {
+    return unusableReplicas.values().stream()
+        .anyMatch(replica -> replica.info().getMaxVersion() > Partition.INITIAL_VERSION);
+  }
+
+  /** Returns the majority of the replication factor, which retired replicas do not raise. */
+  int getReplicationMajority() {
+    return partition.layout().getReplicationFactor() / 2 + 1;
+  }
+
   /** Returns whether the usable voting replicas that pass {@code test} form a majority. */
   boolean hasMajority(int bucket, Predicate<StoredReplica> test) {
     return partition
@@ -169,7 +203,7 @@ public record ObservedPartition(
                 partition.statistics())
             .withCounters(counters, counters);
     return new ObservedPartition(
-        table, changed, usableReplicas, unplacedReplicas, hasOnlyLeftovers);
+        table, changed, usableReplicas, unusableReplicas, unplacedReplicas, hasOnlyLeftovers);
   }
 
   @Override

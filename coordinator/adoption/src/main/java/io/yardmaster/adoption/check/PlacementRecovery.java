@@ -65,6 +65,10 @@ final class PlacementRecovery {
       Map<Long, List<StoredReplica>> replicasByTablet,
       Set<Long> reachedNodeIds) {
     TabletLayout layout = partition.layout();
+    boolean isLoaded =
+        replicasByTablet.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(replica -> replica.info().getMaxVersion() > Partition.INITIAL_VERSION);
     boolean isIncomplete = false;
     for (int bucket = 0; bucket < layout.getBucketCount(); bucket++) {
       List<StoredReplica> stored =
@@ -77,6 +81,8 @@ final class PlacementRecovery {
           || !layout.hasMajority(bucket, slot -> emptyNodeIds.contains(layout.getNodeId(slot)))) {
         return false;
       }
+      // A tablet that is empty in the manifest may have had a part of a later load.
+      isIncomplete |= isLoaded && stored.isEmpty();
       long version = partition.getVisibleTabletVersion(bucket);
       isIncomplete |=
           version > Partition.INITIAL_VERSION

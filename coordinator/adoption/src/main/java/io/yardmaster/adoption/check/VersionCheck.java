@@ -50,6 +50,15 @@ record VersionCheck(
           Kind.TOO_FEW_REPLICAS.createFinding(
               "tablet_id=%d of %s has %d usable replicas; the others may hold a later visible version",
               layout.getTabletId(bucket), observed, observed.usableReplicas().get(bucket).size()));
+    } else if (unreachedDestinationCount > 0
+        && unreachedDestinationCount + observed.countCorruptReplicas(bucket)
+            >= observed.getReplicationMajority()) {
+      // A node does not know that its replica is retired. The message names no tablet, so that
+      // the report has it once.
+      findings.add(
+          Kind.TOO_FEW_REPLICAS.createFinding(
+              "tablets with replication_num=%d may have moved to the %d unreached nodes after the export; their replicas on the other nodes would then be retired, and lack later loads",
+              layout.getReplicationFactor(), unreachedDestinationCount));
     }
     long contiguousVersion =
         Math.max(Partition.INITIAL_VERSION, observed.getContiguousVersion(bucket));

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.yardmaster.adoption.check.Finding.Kind;
 import io.yardmaster.adoption.check.TargetState.VersionSource;
-import io.yardmaster.adoption.tier.StoredReplica;
 import io.yardmaster.metadata.JournaledPrecommits;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Replica;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -37,13 +36,19 @@ import java.util.stream.LongStream;
 final class VersionRecovery {
   private final TargetState listed;
   private final Set<Long> reachedNodeIds;
+  private final int unreachedNodeCount;
   private final List<Finding> findings;
   private final Map<Long, Map<Long, VersionSource>> versionsByCounter = new TreeMap<>();
   private final Set<Long> committedTxnIds = new HashSet<>();
 
-  VersionRecovery(TargetState listed, Set<Long> reachedNodeIds, List<Finding> findings) {
+  VersionRecovery(
+      TargetState listed,
+      Set<Long> reachedNodeIds,
+      int unreachedNodeCount,
+      List<Finding> findings) {
     this.listed = listed;
     this.reachedNodeIds = reachedNodeIds;
+    this.unreachedNodeCount = unreachedNodeCount;
     this.findings = findings;
   }
 
@@ -133,6 +138,13 @@ final class VersionRecovery {
       long addedCount = lastVersions.getLast() - counter.visibleVersion();
       logicalVersion = Math.max(logicalVersion, partition.visibleVersion() + addedCount);
     }
+    // VersionCheck requires no usable majority of a partition without loads.
+    if (logicalVersion == Partition.INITIAL_VERSION && observed.hasLoadedUnusableReplica()) {
+      findings.add(
+          Kind.TOO_FEW_REPLICAS.createFinding(
+              "only corrupt or quarantined replicas hold loads of %s, which would become empty",
+              observed));
+    }
     return observed.withVersions(logicalVersion, VersionCounters.copyOf(lastVersions));
   }
 
@@ -196,26 +208,31 @@ final class VersionRecovery {
   /**
    * Decides whether a staged transaction that no rowset of the counter names is unpublished there,
    * or has lost its name in a merge and is left over on a replica that missed its publish. A merged
-   * transaction was visible, so that a majority has published it and only a minority has it staged.
+   * transaction was visible in all its tablets.
    */
   private boolean isUnpublished(ObservedCounter counter, long txnId) {
     ObservedPartition observed = counter.observed();
-    Predicate<StoredReplica> hasStaged = replica -> replica.hasStaged(txnId);
+    IntFunction<PublishEvidence> countReplicas =
+        bucket -> PublishEvidence.countReplicas(observed, bucket, txnId, unreachedNodeCount);
     if (getLastMergedVersion(counter) == counter.visibleVersion()
-        || observed.streamBuckets().anyMatch(bucket -> observed.hasMajority(bucket, hasStaged))) {
+        || observed
+            .streamBuckets()
+            .mapToObj(countReplicas)
+            .anyMatch(PublishEvidence::provesUnpublished)) {
       return true;
     }
-    if (counter.streamBuckets().allMatch(bucket -> observed.mayHaveMajority(bucket, hasStaged))) {
+    if (counter.streamBuckets().mapToObj(countReplicas).noneMatch(PublishEvidence::provesVisible)) {
       findings.add(
           Kind.AMBIGUOUS_TRANSACTION.createFinding(
-              "only the unreached replicas can tell whether %s contains txn_id=%d",
+              "the reached replicas cannot tell whether %s contains txn_id=%d. Start the unreached nodes, and stop the decommissioned ones",
               observed, txnId));
     }
     return false;
   }
 
   private boolean isDropped(ObservedPartition observed) {
-    return observed.partition().committedVersion() > Partition.INITIAL_VERSION
+    return (observed.partition().committedVersion() > Partition.INITIAL_VERSION
+            || observed.hasLoadedUnusableReplica())
         && observed.hasOnlyLeftovers()
         && observed.partition().layout().getTablets().stream()
             .allMatch(

@@ -65,6 +65,7 @@ class PlacementRecoveryTest {
         new VersionRecovery(
                 TargetState.fromManifest(manifest, Map.of(listed.id(), observed)),
                 nodeIds,
+                0,
                 findings)
             .recoverState();
 
