@@ -3,6 +3,8 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commands with resolved table names, or with several steps, beside other records. */
+/** Commands with preconditions, or with several steps, beside other records. */
 class CommandPreconditionTest extends ActiveMasterTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -77,6 +79,31 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
 
     assertThat(outcome.getErrorCode()).isEmpty();
     assertThat(term.getImage().journalIndex()).isEqualTo(barrierIndex + 1);
+  }
+
+  @Test
+  void refusesOverwriteOfTableBehindCommitIntoKeptPartition() {
+    createPartitions();
+    Command.Builder overwrite = Command.newBuilder().setReplacesAllRows(true);
+    overwrite.getReplacePartitionsBuilder().setTableId(liveId);
+    assertThat(executeCommand(overwrite).getErrorCode()).isEmpty();
+
+    var _ = sendCommit(createCommit());
+
+    assertThat(executeCommand(overwrite).getErrorMessage()).contains("'p'", "added and loaded");
+  }
+
+  @Test
+  void fenceOfTableCoversPartitionThatItDoesNotList() {
+    AdminRequest.Builder fence = AdminRequest.newBuilder();
+    fence.getLoadFenceBuilder().setTableId(liveId).setDurationMillis(10_000);
+    var _ = sendAdminRequest(fence);
+    assertThat(executeCommit(createCommit()).getAbortReason()).contains("INSERT OVERWRITE");
+
+    fence.getLoadFenceBuilder().setDurationMillis(0);
+    var _ = sendAdminRequest(fence);
+
+    assertThat(executeCommit(createCommit()).getState()).isEqualTo(TransactionState.COMMITTED);
   }
 
   private void createPartitions() {

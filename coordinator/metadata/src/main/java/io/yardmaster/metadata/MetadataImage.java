@@ -127,6 +127,12 @@ public record MetadataImage(
     return partition;
   }
 
+  /** Returns whether the partition exists and is not temporary. */
+  public boolean isRegularPartition(long partitionId) {
+    Partition partition = partitions().get(partitionId);
+    return partition != null && !partition.definition().hasStaging();
+  }
+
   /** Returns the partition that a node's {@code partition_id} belongs to, or null. */
   public @Nullable Partition findPartitionByStorageId(long storagePartitionId) {
     // The ids of tablets with their own counters directly follow their partition's.

@@ -174,7 +174,7 @@ public final class CommandExecutor {
       Command command =
           resolveGeneratedPartitions(
               CatalogConflicts.resolvePurge(
-                  requested.toBuilder().clearResolvedTables().clearConditional().build(), image));
+                  requested.toBuilder().clearResolvedTables().clearConditional().clearReplacesAllRows().build(), image));
       CommandRecord record =
           CommandRecord.newBuilder()
               .setCommand(command)
@@ -189,6 +189,7 @@ public final class CommandExecutor {
         throw new YardmasterException(
             ErrorCode.valueOf(expectedOutcome.getErrorCode()), expectedOutcome.getErrorMessage());
       }
+      CatalogConflicts.checkKeptPartitions(requested, image);
       // A backup is part of a load, which a full catalog does not refuse.
       if (!command.hasCreatePrecommitBackup()) {
         CatalogConflicts.checkPrecommits(image, preview.image());

@@ -1,5 +1,8 @@
 package io.yardmaster.master.transaction;
 
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
@@ -43,8 +46,31 @@ public final class CatalogConflicts {
       case DROP_PARTITIONS -> isDropUnchecked || command.getDropPartitions().getForce();
       case DROP_TEMPORARY_PARTITIONS -> command.getDropTemporaryPartitions().getForce();
       case TRUNCATE -> command.getTruncate().getForce();
+      case REPLACE_PARTITIONS -> command.getReplacesAllRows();
       default -> command.getStepsCount() > 0;
     };
+  }
+
+  /** Throws if the overwrite of a whole table would keep the rows of a younger partition. */
+  public static void checkKeptPartitions(Command command, MetadataImage image) {
+    if (!command.getReplacesAllRows()) {
+      return;
+    }
+    Command.ReplacePartitions replacement = command.getReplacePartitions();
+    Set<Long> removedIds =
+        replacement.getRemovalsList().stream()
+            .map(Command.ReplacePartitions.Removal::getPartitionId)
+            .collect(Collectors.toSet());
+    Predicate<Partition> isUnused = image.createUnusedPartitionFilter();
+    Table table = image.catalog().getTable(replacement.getTableId());
+    for (PartitionIndex.Entry entry : table.partitions().getEntries()) {
+      if (!removedIds.contains(entry.id()) && !isUnused.test(image.getPartition(entry.id()))) {
+        throw new YardmasterException(
+            ErrorCode.CONFLICT,
+            "Nothing was replaced: partition '%s' of table '%s' was added and loaded since the replacement began. Start again. SET overwrite_rejects_loads = true keeps loads out of an INSERT OVERWRITE"
+                .formatted(entry.name(), table.name()));
+      }
+    }
   }
 
   /** Throws if a table has lost the name under which the sender of {@code command} resolved it. */

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LoadFences {
   private final Term term;
-  private final Map<Long, Long> expiryNanosByPartitionId = new HashMap<>();
+  private final Map<Long, Long> expiryNanosByObjectId = new HashMap<>();
 
   LoadFences(Term term) {
     this.term = term;
@@ -23,17 +23,20 @@ final class LoadFences {
 
   void grantLease(LoadFenceLease lease) {
     long expiryNanos = term.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lease.getDurationMillis());
-    lease.getPartitionIdsList().forEach(id -> expiryNanosByPartitionId.put(id, expiryNanos));
-    expiryNanosByPartitionId.keySet().removeIf(id -> !isFenced(id));
+    lease.getPartitionIdsList().forEach(id -> expiryNanosByObjectId.put(id, expiryNanos));
+    if (lease.getTableId() != 0) {
+      expiryNanosByObjectId.put(lease.getTableId(), expiryNanos);
+    }
+    expiryNanosByObjectId.keySet().removeIf(id -> !isFenced(id));
   }
 
   Optional<String> findRejectionReason(Commit commit) {
-    if (expiryNanosByPartitionId.isEmpty() || isSecondPhase(commit)) {
+    if (expiryNanosByObjectId.isEmpty() || isSecondPhase(commit)) {
       return Optional.empty();
     }
     return commit.getPartitionsList().stream()
         .map(PartitionWrite::getPartitionId)
-        .filter(this::isFenced)
+        .filter(id -> isFenced(id) || (isFenced(commit.getTableId()) && term.getImage().isRegularPartition(id)))
         .findFirst()
         .map("an INSERT OVERWRITE is replacing partitionId=%d. Retry when it has ended"::formatted);
   }
@@ -42,8 +45,8 @@ final class LoadFences {
     return commit.getLabelsList().stream().anyMatch(label -> label.getPrecommitTxnId() != 0);
   }
 
-  private boolean isFenced(long partitionId) {
-    Long expiryNanos = expiryNanosByPartitionId.get(partitionId);
+  private boolean isFenced(long objectId) {
+    Long expiryNanos = expiryNanosByObjectId.get(objectId);
     return expiryNanos != null && expiryNanos - term.nanoTime() > 0;
   }
 }

@@ -83,7 +83,7 @@ public final class InsertStatements {
     }
     context.getImage().requireFeature(Feature.PARTITION_REPLACEMENT, "INSERT OVERWRITE");
     return context.getVariables().isEnabled(SystemVariables.OVERWRITE_REJECTS_LOADS)
-        ? new LoadFence(context, table.selectPartitions(decodePartitionNames(statement)))
+        ? new LoadFence(context, table, decodePartitionNames(statement))
             .runFenced(() -> overwritePartitions(statement))
         : overwritePartitions(statement);
   }
@@ -110,10 +110,11 @@ public final class InsertStatements {
         overwrite.createCopies(partitions);
       }
       StatementResult result =
-          loadSource(
+          PartitionOverwrite.runLoad(() -> loadSource(
               statement,
-              request.setPartial(false).setTargetPartitionIds(overwrite::getCopyId).build());
-      overwrite.installCopies();
+              request.setPartial(false).setTargetPartitionIds(overwrite::getCopyId).build()));
+      overwrite.installCopies(
+          /* replacesAllRows= */ statement.detected == null && decodePartitionNames(statement).isEmpty());
       return result;
     }
   }

@@ -2,6 +2,7 @@ package io.yardmaster.statement.write;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.yardmaster.metadata.Table;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.LoadFenceLease;
 import io.yardmaster.common.ErrorCode;
@@ -30,11 +31,14 @@ final class LoadFence {
 
   private final StatementContext context;
   private final Set<Long> partitionIds;
+  private final long fencedTableId;
   private final CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
 
-  LoadFence(StatementContext context, List<PartitionIndex.Entry> partitions) {
+  /** Without {@code partitionNames}, the fence also covers partitions that are added later. */
+  LoadFence(StatementContext context, Table table, List<String> partitionNames) {
     this.context = context;
-    this.partitionIds = partitions.stream().map(PartitionIndex.Entry::id).collect(toSet());
+    this.partitionIds = table.selectPartitions(partitionNames).stream().map(PartitionIndex.Entry::id).collect(toSet());
+    this.fencedTableId = partitionNames.isEmpty() ? table.id() : 0;
   }
 
   /** Runs {@code action} at a new snapshot, which has every load that preceded the fence. */
@@ -85,7 +89,7 @@ final class LoadFence {
         .filter(
             status ->
                 status.getPartitionsList().stream()
-                    .anyMatch(write -> partitionIds.contains(write.getPartitionId())))
+                    .anyMatch(write -> partitionIds.contains(write.getPartitionId()) || (status.getTableId() == fencedTableId && context.getImage().isRegularPartition(write.getPartitionId()))))
         .findFirst();
   }
 
@@ -96,7 +100,7 @@ final class LoadFence {
   private CompletableFuture<Void> requestLease(Duration duration) {
     LoadFenceLease.Builder lease =
         LoadFenceLease.newBuilder()
-            .addAllPartitionIds(partitionIds)
+            .addAllPartitionIds(partitionIds).setTableId(fencedTableId)
             .setDurationMillis(duration.toMillis());
     return context
         .getCluster()

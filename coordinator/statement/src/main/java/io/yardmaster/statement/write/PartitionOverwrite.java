@@ -1,5 +1,8 @@
 package io.yardmaster.statement.write;
 
+import java.util.function.Supplier;
+import io.yardmaster.common.ErrorCode;
+import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -71,8 +74,25 @@ final class PartitionOverwrite implements AutoCloseable {
     }
   }
 
-  /** Throws {@code CONFLICT} if an original has a load that the statement's snapshot lacks. */
-  void installCopies() {
+  /** Runs the load into the copies, which are not installed if its outcome is unknown. */
+  static <T> T runLoad(Supplier<T> load) {
+    try {
+      return load.get();
+    } catch (YardmasterException e) {
+      if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw e;
+      }
+      throw new YardmasterException(
+          ErrorCode.UNAVAILABLE,
+          "Nothing was replaced: the master did not confirm the load of the new rows. Start again",
+          e);
+    }
+  }
+
+  /**
+   * Throws {@code CONFLICT} if an original, or with {@code replacesAllRows} any partition, has a load that the statement's snapshot lacks.
+   */
+  void installCopies(boolean replacesAllRows) {
     Command.ReplacePartitions.Builder command =
         Command.ReplacePartitions.newBuilder().setTableId(tableId);
     for (Copy copy : copiesByOriginalId.values()) {
@@ -87,7 +107,7 @@ final class PartitionOverwrite implements AutoCloseable {
           .setPartitionId(copy.partitionId())
           .setNewName(copy.original().name());
     }
-    context.executeCommand(Command.newBuilder().setReplacePartitions(command));
+    context.executeCommand(Command.newBuilder().setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
     copiesByOriginalId.clear();
   }
 
