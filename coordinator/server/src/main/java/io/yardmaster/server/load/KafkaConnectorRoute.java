@@ -114,8 +114,9 @@ final class KafkaConnectorRoute implements HttpRoute {
       if (!(isUnpublished || reply.isRetryable()) || (!isKafka && unknownOutcome == null)) {
         return finalReply;
       }
+      // The minimum leaves time to notice a sender that has closed its connection.
       Duration delay =
-          Duration.ofMillis(ThreadLocalRandom.current().nextLong(2 * MEAN_RETRY_DELAY_MILLIS));
+          Duration.ofMillis(MEAN_RETRY_DELAY_MILLIS / 2 + ThreadLocalRandom.current().nextLong(MEAN_RETRY_DELAY_MILLIS));
       if (stopwatch.elapsed().plus(delay).compareTo(timeout) >= 0 || !body.awaitRepetition(delay)) {
         logger.warn(
             isKafka
