@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.yardmaster.cluster.proto.AdminRequest;
-import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
 import java.util.List;

@@ -174,7 +174,12 @@ public final class CommandExecutor {
       Command command =
           resolveGeneratedPartitions(
               CatalogConflicts.resolvePurge(
-                  requested.toBuilder().clearResolvedTables().clearConditional().clearReplacesAllRows().build(), image));
+                  requested.toBuilder()
+                      .clearResolvedTables()
+                      .clearConditional()
+                      .clearReplacesAllRows()
+                      .build(),
+                  image));
       CommandRecord record =
           CommandRecord.newBuilder()
               .setCommand(command)

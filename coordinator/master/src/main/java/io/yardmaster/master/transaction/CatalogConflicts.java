@@ -1,14 +1,12 @@
 package io.yardmaster.master.transaction;
 
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
+import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Abort;
 import io.yardmaster.metadata.proto.Command;
@@ -24,6 +22,8 @@ import io.yardmaster.protocol.PartitionVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

@@ -36,7 +36,10 @@ final class LoadFences {
     }
     return commit.getPartitionsList().stream()
         .map(PartitionWrite::getPartitionId)
-        .filter(id -> isFenced(id) || (isFenced(commit.getTableId()) && term.getImage().isRegularPartition(id)))
+        .filter(
+            id ->
+                isFenced(id)
+                    || (isFenced(commit.getTableId()) && term.getImage().isRegularPartition(id)))
         .findFirst()
         .map("an INSERT OVERWRITE is replacing partitionId=%d. Retry when it has ended"::formatted);
   }

@@ -116,7 +116,9 @@ final class KafkaConnectorRoute implements HttpRoute {
       }
       // The minimum leaves time to notice a sender that has closed its connection.
       Duration delay =
-          Duration.ofMillis(MEAN_RETRY_DELAY_MILLIS / 2 + ThreadLocalRandom.current().nextLong(MEAN_RETRY_DELAY_MILLIS));
+          Duration.ofMillis(
+              MEAN_RETRY_DELAY_MILLIS / 2
+                  + ThreadLocalRandom.current().nextLong(MEAN_RETRY_DELAY_MILLIS));
       if (stopwatch.elapsed().plus(delay).compareTo(timeout) >= 0 || !body.awaitRepetition(delay)) {
         logger.warn(
             isKafka

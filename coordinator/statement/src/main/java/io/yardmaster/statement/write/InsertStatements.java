@@ -110,11 +110,17 @@ public final class InsertStatements {
         overwrite.createCopies(partitions);
       }
       StatementResult result =
-          PartitionOverwrite.runLoad(() -> loadSource(
-              statement,
-              request.setPartial(false).setTargetPartitionIds(overwrite::getCopyId).build()));
+          PartitionOverwrite.runLoad(
+              () ->
+                  loadSource(
+                      statement,
+                      request
+                          .setPartial(false)
+                          .setTargetPartitionIds(overwrite::getCopyId)
+                          .build()));
       overwrite.installCopies(
-          /* replacesAllRows= */ statement.detected == null && decodePartitionNames(statement).isEmpty());
+          /* replacesAllRows= */ statement.detected == null
+              && decodePartitionNames(statement).isEmpty());
       return result;
     }
   }

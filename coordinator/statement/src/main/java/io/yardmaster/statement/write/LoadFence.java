@@ -2,12 +2,12 @@ package io.yardmaster.statement.write;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.yardmaster.metadata.Table;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.cluster.proto.LoadFenceLease;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.PartitionIndex;
+import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.statement.session.StatementContext;
@@ -37,7 +37,10 @@ final class LoadFence {
   /** Without {@code partitionNames}, the fence also covers partitions that are added later. */
   LoadFence(StatementContext context, Table table, List<String> partitionNames) {
     this.context = context;
-    this.partitionIds = table.selectPartitions(partitionNames).stream().map(PartitionIndex.Entry::id).collect(toSet());
+    this.partitionIds =
+        table.selectPartitions(partitionNames).stream()
+            .map(PartitionIndex.Entry::id)
+            .collect(toSet());
     this.fencedTableId = partitionNames.isEmpty() ? table.id() : 0;
   }
 
@@ -89,7 +92,13 @@ final class LoadFence {
         .filter(
             status ->
                 status.getPartitionsList().stream()
-                    .anyMatch(write -> partitionIds.contains(write.getPartitionId()) || (status.getTableId() == fencedTableId && context.getImage().isRegularPartition(write.getPartitionId()))))
+                    .anyMatch(
+                        write ->
+                            partitionIds.contains(write.getPartitionId())
+                                || (status.getTableId() == fencedTableId
+                                    && context
+                                        .getImage()
+                                        .isRegularPartition(write.getPartitionId()))))
         .findFirst();
   }
 
@@ -100,7 +109,8 @@ final class LoadFence {
   private CompletableFuture<Void> requestLease(Duration duration) {
     LoadFenceLease.Builder lease =
         LoadFenceLease.newBuilder()
-            .addAllPartitionIds(partitionIds).setTableId(fencedTableId)
+            .addAllPartitionIds(partitionIds)
+            .setTableId(fencedTableId)
             .setDurationMillis(duration.toMillis());
     return context
         .getCluster()

@@ -1,6 +1,5 @@
 package io.yardmaster.statement.write;
 
-import java.util.function.Supplier;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * The temporary partitions of one INSERT OVERWRITE. Its load routes rows as usual, and writes them
@@ -90,7 +90,8 @@ final class PartitionOverwrite implements AutoCloseable {
   }
 
   /**
-   * Throws {@code CONFLICT} if an original, or with {@code replacesAllRows} any partition, has a load that the statement's snapshot lacks.
+   * Throws {@code CONFLICT} if an original, or with {@code replacesAllRows} any partition, has a
+   * load that the statement's snapshot lacks.
    */
   void installCopies(boolean replacesAllRows) {
     Command.ReplacePartitions.Builder command =
@@ -107,7 +108,8 @@ final class PartitionOverwrite implements AutoCloseable {
           .setPartitionId(copy.partitionId())
           .setNewName(copy.original().name());
     }
-    context.executeCommand(Command.newBuilder().setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
+    context.executeCommand(
+        Command.newBuilder().setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
     copiesByOriginalId.clear();
   }
 

@@ -47,12 +47,14 @@ class FencedOverwriteTest {
                   .asText()
                   .contains("INSERT OVERWRITE"));
 
-      assertThat(client.sendStreamLoad(DATABASE, "t", Map.of(), "3\t0\t30").path("Message").asText())
+      assertThat(
+              client.sendStreamLoad(DATABASE, "t", Map.of(), "3\t0\t30").path("Message").asText())
           .contains("INSERT OVERWRITE");
       // Only a replacement brings rows past the fence, in a partition that is younger than it.
       client.executeSql(
           "ALTER TABLE fenced_overwrite.t ADD PARTITION added VALUES IN (2), ADD TEMPORARY PARTITION staged VALUES IN (2)");
-      client.executeSql("INSERT INTO fenced_overwrite.t TEMPORARY PARTITION (staged) VALUES (2, 0, 20)");
+      client.executeSql(
+          "INSERT INTO fenced_overwrite.t TEMPORARY PARTITION (staged) VALUES (2, 0, 20)");
       client.executeSql(
           "ALTER TABLE fenced_overwrite.t REPLACE PARTITION (added) WITH TEMPORARY PARTITION (staged)");
       client.executeSql(

@@ -67,20 +67,33 @@ class LostRowsTest {
     client.executeSql("DROP DATABASE " + database + " FORCE");
   }
 
+  /** Searches first, so that no repair starts between the removals on successive nodes. */
   private void removeStagedRowsets(long txnId) throws IOException {
-    for (Map<String, String> node : client.executeSql("SHOW BACKENDS")) {
-      try (NodeProbe probe =
-          new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "")) {
-        dropBackup(probe);
-        probe.sendRead(
-            Request.newBuilder()
-                .setEpoch(probe.fetchNodeInfo().getEpoch())
-                .setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId)));
+    List<NodeProbe> probes = new ArrayList<>();
+    List<Map.Entry<NodeProbe, Request.Builder>> removals = new ArrayList<>();
+    try {
+      for (Map<String, String> node : client.executeSql("SHOW BACKENDS")) {
+        NodeProbe probe = new NodeProbe(node.get("Host") + ":" + node.get("HeartbeatPort"), "");
+        probes.add(probe);
+        createBackupDrop(probe).ifPresent(drop -> removals.addFirst(Map.entry(probe, drop)));
+        removals.add(
+            Map.entry(
+                probe,
+                Request.newBuilder()
+                    .setEpoch(probe.fetchNodeInfo().getEpoch())
+                    .setAbortTransactions(AbortTransactionsRequest.newBuilder().addTxnIds(txnId))));
+      }
+      for (Map.Entry<NodeProbe, Request.Builder> removal : removals) {
+        removal.getKey().sendRead(removal.getValue());
+      }
+    } finally {
+      for (NodeProbe probe : probes) {
+        probe.close();
       }
     }
   }
 
-  private void dropBackup(NodeProbe probe) throws IOException {
+  private Optional<Request.Builder> createBackupDrop(NodeProbe probe) throws IOException {
     long tabletId =
         Long.parseLong(
             client
@@ -89,7 +102,7 @@ class LostRowsTest {
                 .get("TabletId"));
     if (probe.fetchReplicas().getGetReplicas().getReplicasList().stream()
         .noneMatch(replica -> replica.getTabletId() == tabletId)) {
-      return;
+      return Optional.empty();
     }
     Request.Builder request = Request.newBuilder().setEpoch(probe.fetchNodeInfo().getEpoch());
     List<ReplicaInfo> backups = new ArrayList<>();
@@ -103,7 +116,7 @@ class LostRowsTest {
         .addReplicasBuilder()
         .setTabletId(backup.getTabletId())
         .setReplicaId(backup.getReplicaId());
-    probe.sendRead(request);
+    return Optional.of(request);
   }
 
   /** Other tests leave backups on the shared cluster too. Only this one has the table's tablet. */
