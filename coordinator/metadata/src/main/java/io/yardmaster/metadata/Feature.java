@@ -137,6 +137,8 @@ public enum Feature {
   STAGING_TIMEOUTS(3),
   /** The table of a CREATE TABLE AS SELECT is marked until its first commit. */
   TABLE_LOADERS(3),
+  /** The views of a renamed database keep resolving unqualified table names in it. */
+  VIEW_DATABASE_RENAMES(3),
 
   /** The size of the delete predicates that each tablet retains, and {@code ReleasePredicates}. */
   RETAINED_PREDICATES(3),

@@ -13,6 +13,7 @@ import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.proto.TableEvents;
+import io.yardmaster.metadata.proto.ViewDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,24 @@ record CatalogReplay(MetadataDelta delta) {
 
   void renameDatabase(Command.RenameDatabase command) {
     Database database = delta.catalog.getDatabase(command.getName());
-    delta.catalog =
-        delta
-            .catalog
-            .unlinkDatabase(database)
-            .linkDatabase(database.withName(command.getNewName()));
+    delta.catalog = delta.catalog.unlinkDatabase(database);
+    linkDatabase(database, command.getNewName());
+  }
+
+  /** Links {@code database} as {@code name}. Its views keep resolving their tables in it. */
+  void linkDatabase(Database database, String name) {
+    Database renamed = database.withName(name);
+    if (delta.toImage().supports(Feature.VIEW_DATABASE_RENAMES)) {
+      for (ViewDefinition view : database.views().values()) {
+        if (view.getDefaultDatabase().equals(database.name())) {
+          renamed =
+              renamed
+                  .withoutView(view.getName())
+                  .withView(view.toBuilder().setDefaultDatabase(name).build());
+        }
+      }
+    }
+    delta.catalog = delta.catalog.linkDatabase(renamed);
   }
 
   long createTable(Command.CreateTable command, List<Placement> placements) {

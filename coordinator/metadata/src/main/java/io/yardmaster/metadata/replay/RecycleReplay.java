@@ -115,7 +115,7 @@ record RecycleReplay(MetadataDelta delta) {
     delta.catalog = catalog.removeFromRecycleBin(id);
     String name = command.getNewName().isEmpty() ? command.getName() : command.getNewName();
     switch (command.getKind()) {
-      case DATABASE -> delta.catalog = delta.catalog.linkDatabase(getDatabase(id).withName(name));
+      case DATABASE -> new CatalogReplay(delta).linkDatabase(getDatabase(id), name);
       case TABLE -> delta.catalog = delta.catalog.linkTable(getTable(id).withName(name));
       case PARTITION, UNRECOGNIZED -> {
         recoverPartition(delta.getPartition(id), name);
