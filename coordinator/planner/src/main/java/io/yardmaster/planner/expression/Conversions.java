@@ -49,6 +49,9 @@ public final class Conversions {
               : callDefinition("parse time", convertToString(value));
       return microseconds.castTo(target);
     }
+    if (Types.isTemporal(target) && Types.isDecimal(source) && source.getScale() > 0) {
+      return convertValue(callDefinition("strip zero fraction", convertToString(value)), target);
+    }
     if (Types.isTemporal(target) && !Types.isTemporal(source)) {
       return callDefinition(
           "check date format",
