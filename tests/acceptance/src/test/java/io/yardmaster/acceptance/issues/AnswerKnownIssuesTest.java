@@ -74,6 +74,18 @@ class AnswerKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "SQL-36: unix_timestamp converts a time with an offset to the session's zone first",
+      withExceptions = KnownIssueError.class)
+  void computesUnixTimeFromOffset() {
+    List<String> rows =
+        database.executeSql(
+            "SELECT /*+ SET_VAR(time_zone = 'Europe/Dublin') */ unix_timestamp('2024-10-27T01:30:00Z')");
+
+    assertCorrectBehavior(() -> assertThat(rows).containsExactly("1729992600"));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "CLIENTS-6: in an expression, a literal of more than 38 digits is a DOUBLE",
       withExceptions = KnownIssueError.class)
   void computesWithDecimalOfMoreThan38Digits() {
