@@ -41,6 +41,8 @@ public final class ColumnValues {
     if (value instanceof String text) {
       converted =
           Types.isTemporal(type) ? parseTime(text, type, timeZone) : parseText(text, column);
+    } else if (value instanceof Boolean && holdsJson(column)) {
+      converted = value.toString();
     } else if (Types.isString(type) || type.equals(Types.BOOLEAN)) {
       converted = parseText(TextCodec.format(value, sourceType), column);
     } else {

@@ -61,7 +61,8 @@ public final class StatementBinder {
               SqlTypes.eraseType(type),
               Iterables.getLast(field.qualifier(), ""),
               field.origin(),
-              findDeclaredDigits(type)));
+              findDeclaredDigits(type),
+              type.equals(SqlTypes.JSON)));
     }
     return new BoundQuery(
         context.getAlgebra().createProjection(result.node(), values),

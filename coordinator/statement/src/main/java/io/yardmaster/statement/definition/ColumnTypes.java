@@ -89,6 +89,9 @@ public final class ColumnTypes {
   /** Returns a nullable column for a query's result, with the declared type of its origin. */
   public static ColumnDefinition describeResult(ResultColumn result) {
     ColumnDefinition.Builder column = describeType(result.type()).setName(result.name());
+    if (result.isJson()) {
+      column.setDeclaredType("json");
+    }
     if (result.origin() != null
         && result.origin().definition().getColumn().getType().equals(result.type())) {
       ColumnDefinition origin = result.origin().definition();

@@ -8,6 +8,7 @@ import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.ingest.Load;
 import io.yardmaster.ingest.LoadRequest;
 import io.yardmaster.ingest.LoadService;
+import io.yardmaster.ingest.row.ColumnValues;
 import io.yardmaster.ingest.transaction.LoadResult;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -42,6 +43,9 @@ final class SqlLoads {
     BigDecimal number = findLongDecimal(value, context);
     if (number != null) {
       return new SqlExpression.Constant(number.toString());
+    }
+    if (ColumnValues.holdsJson(column) && findValue(value, context) instanceof Boolean truthValue) {
+      return new SqlExpression.Constant(truthValue.toString());
     }
     boolean isHexNumber =
         value instanceof SqlExpression.HexLiteral && !Types.isString(column.getColumn().getType());
