@@ -6,10 +6,9 @@
 
 **Cause:** The decoder of Commons Compress returns -1 for an empty block, and recurses for each empty frame.
 
-**Fix:** `ConcatenatedLz4InputStream` decodes one frame at a time, and ends only at the end of the body.
+**Fix:** `ConcatenatedLz4InputStream` decodes one frame at a time, and ends only at the end of the body. It removes empty uncompressed
+blocks, which the decoder takes for the end mark.
 
 **Cost:** None known.
 
-**Test:** `InputFormatTest.readsLz4RowsAfterEmptyBlock` and `skipsEmptyAndSkippableLz4Frames`.
-
-**Remaining:** The decoder takes an empty uncompressed block for the end mark, so a frame with one is still refused.
+**Test:** `InputFormatTest.readsLz4RowsAfterEmptyBlock`, `readsLz4RowsAfterEmptyUncompressedBlock` and `skipsEmptyAndSkippableLz4Frames`.

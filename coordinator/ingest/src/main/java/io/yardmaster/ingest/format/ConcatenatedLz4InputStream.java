@@ -66,9 +66,41 @@ final class ConcatenatedLz4InputStream extends InputStream {
     }
   }
 
+  /** One frame without its empty uncompressed blocks, which the decoder takes for the end mark. */
   private static final class FrameInput extends ProxyInputStream {
-    FrameInput(InputStream input) {
+    private static final int MIN_HEADER_BYTES = 7;
+    private static final int CONTENT_SIZE_FLAG = 0x08;
+    private static final int BLOCK_CHECKSUM_FLAG = 0x10;
+    private static final int UNCOMPRESSED_BLOCK_FLAG = 0x80000000;
+    private static final int END_MARK = 0;
+
+    private final int blockChecksumBytes;
+    private long bytesBeforeNextBlock;
+
+    FrameInput(InputStream input) throws IOException {
       super(input);
+      input.mark(MIN_HEADER_BYTES);
+      input.skipNBytes(Integer.BYTES);
+      int flags = input.read();
+      input.reset();
+      blockChecksumBytes = (flags & BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES;
+      bytesBeforeNextBlock = MIN_HEADER_BYTES + ((flags & CONTENT_SIZE_FLAG) == 0 ? 0L : Long.BYTES);
+    }
+
+    @Override
+    protected void beforeRead(int byteCount) throws IOException {
+      while (bytesBeforeNextBlock == 0) {
+        in.mark(Integer.BYTES);
+        int blockHeader = EndianUtils.readSwappedInteger(in);
+        if (blockHeader == UNCOMPRESSED_BLOCK_FLAG) {
+          in.skipNBytes(blockChecksumBytes);
+        } else {
+          in.reset();
+          long dataBytes = blockHeader & ~UNCOMPRESSED_BLOCK_FLAG;
+          bytesBeforeNextBlock =
+              blockHeader == END_MARK ? Long.MAX_VALUE : Integer.BYTES + dataBytes + blockChecksumBytes;
+        }
+      }
     }
 
     @Override
@@ -76,6 +108,7 @@ final class ConcatenatedLz4InputStream extends InputStream {
       if (byteCount < 0) {
         throw new EOFException("the LZ4 frame is truncated");
       }
+      bytesBeforeNextBlock -= byteCount;
     }
   }
 }

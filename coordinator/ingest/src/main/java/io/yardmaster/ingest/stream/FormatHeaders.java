@@ -29,8 +29,14 @@ record FormatHeaders(HeaderReader headers) {
           "csv_with_names", format -> format.readCsv(1),
           "csv_with_names_and_types", format -> format.readCsv(2),
           "json", FormatHeaders::readJson);
+
+  /** The Spark connector 25.1.0 compresses its body only with the value {@code gzip}. */
   private static final ImmutableMap<String, Compression> COMPRESSIONS =
-      Maps.uniqueIndex(EnumSet.allOf(Compression.class), value -> Ascii.toLowerCase(value.name()));
+      ImmutableMap.<String, Compression>builder()
+          .putAll(Maps.uniqueIndex(EnumSet.allOf(Compression.class), value -> Ascii.toLowerCase(value.name())))
+          .put("gzip", Compression.GZ)
+          .buildOrThrow();
+
   private static final ImmutableMap<String, Compression> CONTENT_ENCODINGS =
       ImmutableMap.of("gzip", Compression.GZ, "deflate", Compression.DEFLATE);
 

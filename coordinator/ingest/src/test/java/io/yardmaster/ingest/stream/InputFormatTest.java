@@ -3,7 +3,6 @@ package io.yardmaster.ingest.stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -32,7 +31,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads bodies with the fields id and note. Headers are written as "name:value name:value". */
 class InputFormatTest {
@@ -150,7 +148,7 @@ class InputFormatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"gz, gz", "bz2, bzip2", "lz4, lz4-framed", "deflate, deflate"})
+  @CsvSource({"gz, gz", "gzip, gz", "bz2, bzip2", "lz4, lz4-framed", "deflate, deflate"})
   void readsCompressedBodyAndRejectsItTruncated(String type, String compressorName)
       throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -175,13 +173,11 @@ class InputFormatTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "REVIEW-2: the decoder takes an empty uncompressed block for the end mark",
-      withExceptions = AssertionError.class)
-  void readsLz4RowsAfterEmptyUncompressedBlock() {
-    String body = LZ4_HEADER + LZ4_ROW + "00000080" + LZ4_ROW + LZ4_END;
+  void readsLz4RowsAfterEmptyUncompressedBlock() throws IOException {
+    String block = "00000080";
 
-    assertThatCode(() -> assertThat(readLz4(body)).isEqualTo("1|a 1|a")).doesNotThrowAnyException();
+    assertThat(readLz4(LZ4_HEADER + block + LZ4_ROW + block + block + LZ4_ROW + block + LZ4_END))
+        .isEqualTo("1|a 1|a");
   }
 
   @Test
