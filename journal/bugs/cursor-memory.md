@@ -10,6 +10,6 @@
 
 **Cost.** One connection can use three quarters of `session_state`, and one user 15/16.
 
-**Remains.** Many leaking connections of one user still use up that user's share.
+**Remains.** Many leaking connections of one user still use up that user's share (`MemoryTreeTest.leavesSessionMemoryBesideManyLeakingConnections`).
 
 **Test.** `OverloadTest.leavesSessionMemoryBesideCursorsOfOneConnection`, which was seen failing.

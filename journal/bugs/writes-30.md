@@ -10,4 +10,4 @@
 - **Test.** `SparkReplyTest.refusesOnlyRetryOfSameTaskAttempt`. All six of the tester's real jobs with an invalid row now fail.
 - **Remains.** The retry looks like a valid batch if the failure was a lost connection, if it goes to another host, or if the load has no
   generated label: with `group_commit` or `doris.sink.properties.label`. The latter also hides the connector from the fix for WRITES-29,
-  because its other headers are those of any Java client.
+  because its other headers are those of any Java client. `SparkReplyTest.refusesRetryWithoutCookie` is expected to fail.

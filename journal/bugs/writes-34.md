@@ -4,4 +4,4 @@
 - **Symptom.** After two cycles of swap and TRUNCATE, exporting 2,000 partitions and 30,000 labels took 13.7 s instead of 3.7 s.
 - **Cause.** `LoadLocator` looked for a loaded partition once for each label.
 - **Fix.** It does so once for each table.
-- **Test.** Only the tester's script shows it, because the result is the same.
+- **Test.** `LabelInheritanceTest.exportReadsTruncatedPartitionOnceForAllLabels`.

@@ -10,7 +10,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryTreeTest {
   private static final long HEAP_BYTES = 100_000;
@@ -87,6 +89,18 @@ class MemoryTreeTest {
     assertThat(budgets).map(Budget::getFreeAmount).isEqualTo(expectedFreeBytes);
     budgets.forEach(MemoryTreeTest::fillBudget);
     assertThat(budgets.stream().mapToLong(Budget::getUsedAmount).sum()).isEqualTo(75_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "cursor-memory: many leaking connections use up their user's share", withExceptions = RejectedException.class)
+  void leavesSessionMemoryBesideManyLeakingConnections() {
+    for (int connectionId = 1; connectionId <= 100; connectionId++) {
+      Reservation cursors = admission.createPreparedStatementReservation("analyst", connectionId);
+      assertThatThrownBy(() -> LongStream.range(1, HEAP_BYTES).forEach(cursors::growTo))
+          .isInstanceOf(RejectedException.class);
+    }
+
+    admission.createPreparedStatementReservation("analyst", 101).growTo(10);
   }
 
   private static void fillBudget(Budget budget) {

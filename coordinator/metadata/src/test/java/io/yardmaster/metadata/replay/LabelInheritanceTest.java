@@ -2,6 +2,8 @@ package io.yardmaster.metadata.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.history.LoadLocator;
@@ -14,12 +16,14 @@ import io.yardmaster.metadata.proto.ReplicasCreated;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.metadata.proto.TransactionStatus;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.pcollections.PSortedMap;
 
 /** Which table answers for a label after replacements (S7). */
 class LabelInheritanceTest extends ReplayTestBase {
@@ -131,6 +135,34 @@ class LabelInheritanceTest extends ReplayTestBase {
     swapTables("events", "staging");
 
     assertThat(getPresence(load, "events")).isEqualTo("POSSIBLY_REMOVED");
+  }
+
+  @Test
+  void exportReadsTruncatedPartitionOnceForAllLabels() {
+    raiseFeatureLevel(3);
+    for (int index = 0; index < 20; index++) {
+      markVisible(commit(newCommit("batch" + index, 1, 2, 3)).getTxnId(), image.journalIndex());
+    }
+    createTable("staging");
+    swapTables("staging", "events");
+    truncateTable("staging");
+    swapTables("events", "staging");
+    Long partitionId = getTable("events").getPartition("p10").id();
+    AtomicInteger readCount = new AtomicInteger();
+    @SuppressWarnings("unchecked")
+    PSortedMap<Long, Partition> partitions =
+        Reflection.newProxy(
+            PSortedMap.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("get") && partitionId.equals(arguments[0])) {
+                readCount.incrementAndGet();
+              }
+              return method.invoke(image.partitions(), arguments);
+            });
+    MetadataImage countingImage = new MetadataImage(image.journalIndex(), image.cluster(), image.nodes(), image.catalog(), image.accounts(), partitions, image.unfinishedTransactions(), image.idBlocks());
+
+    assertThat(getHistory(countingImage).streamLabelsAfter(databaseId, "")).hasSize(20);
+    assertThat(readCount).hasValue(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the headers of the Spark connector, which reliably notices only an HTTP error. */
 class SparkReplyTest {
@@ -56,6 +57,21 @@ class SparkReplyTest {
     assertThat(nextAttempt.getResponseCode()).isEqualTo(200);
     nextAttempt.disconnect();
     assertThat(database.executeSql("SELECT k FROM scans")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRITES-30: a retry without the cookie looks like a valid batch", withExceptions = AssertionError.class)
+  void refusesRetryWithoutCookie() throws IOException {
+    IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
+    HttpURLConnection failure = sendLoad(database, Map.of("label", SPARK_LABEL), "x");
+    int failureStatus = failure.getResponseCode();
+    failure.disconnect();
+
+    HttpURLConnection retry = sendLoad(database, Map.of("label", "spark-doris-2-4-0-1799503145000"), "1");
+    int retryStatus = retry.getResponseCode();
+    retry.disconnect();
+
+    assertThat(new int[] {failureStatus, retryStatus}).containsOnly(422);
   }
 
   private static HttpURLConnection sendLoad(
