@@ -92,7 +92,9 @@ class MemoryTreeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cursor-memory: many leaking connections use up their user's share", withExceptions = RejectedException.class)
+  @ExpectedToFail(
+      value = "cursor-memory: many leaking connections use up their user's share",
+      withExceptions = RejectedException.class)
   void leavesSessionMemoryBesideManyLeakingConnections() {
     for (int connectionId = 1; connectionId <= 100; connectionId++) {
       Reservation cursors = admission.createPreparedStatementReservation("analyst", connectionId);

@@ -84,7 +84,8 @@ final class ConcatenatedLz4InputStream extends InputStream {
       int flags = input.read();
       input.reset();
       blockChecksumBytes = (flags & BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES;
-      bytesBeforeNextBlock = MIN_HEADER_BYTES + ((flags & CONTENT_SIZE_FLAG) == 0 ? 0L : Long.BYTES);
+      bytesBeforeNextBlock =
+          MIN_HEADER_BYTES + ((flags & CONTENT_SIZE_FLAG) == 0 ? 0L : Long.BYTES);
     }
 
     @Override
@@ -98,7 +99,9 @@ final class ConcatenatedLz4InputStream extends InputStream {
           in.reset();
           long dataBytes = blockHeader & ~UNCOMPRESSED_BLOCK_FLAG;
           bytesBeforeNextBlock =
-              blockHeader == END_MARK ? Long.MAX_VALUE : Integer.BYTES + dataBytes + blockChecksumBytes;
+              blockHeader == END_MARK
+                  ? Long.MAX_VALUE
+                  : Integer.BYTES + dataBytes + blockChecksumBytes;
         }
       }
     }

@@ -33,7 +33,9 @@ record FormatHeaders(HeaderReader headers) {
   /** The Spark connector 25.1.0 compresses its body only with the value {@code gzip}. */
   private static final ImmutableMap<String, Compression> COMPRESSIONS =
       ImmutableMap.<String, Compression>builder()
-          .putAll(Maps.uniqueIndex(EnumSet.allOf(Compression.class), value -> Ascii.toLowerCase(value.name())))
+          .putAll(
+              Maps.uniqueIndex(
+                  EnumSet.allOf(Compression.class), value -> Ascii.toLowerCase(value.name())))
           .put("gzip", Compression.GZ)
           .buildOrThrow();
 

@@ -159,7 +159,16 @@ class LabelInheritanceTest extends ReplayTestBase {
               }
               return method.invoke(image.partitions(), arguments);
             });
-    MetadataImage countingImage = new MetadataImage(image.journalIndex(), image.cluster(), image.nodes(), image.catalog(), image.accounts(), partitions, image.unfinishedTransactions(), image.idBlocks());
+    MetadataImage countingImage =
+        new MetadataImage(
+            image.journalIndex(),
+            image.cluster(),
+            image.nodes(),
+            image.catalog(),
+            image.accounts(),
+            partitions,
+            image.unfinishedTransactions(),
+            image.idBlocks());
 
     assertThat(getHistory(countingImage).streamLabelsAfter(databaseId, "")).hasSize(20);
     assertThat(readCount).hasValue(1);

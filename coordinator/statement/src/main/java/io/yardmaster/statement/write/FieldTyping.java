@@ -2,6 +2,7 @@ package io.yardmaster.statement.write;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.yardmaster.engine.expression.Expr;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.ingest.stream.ExpressionBinder.Field;
@@ -38,6 +39,7 @@ record FieldTyping(
   private static final ImmutableSet<String> ORDERINGS =
       ImmutableSet.of("<", "<=", ">", ">=", "between", "greatest", "least");
   private static final ImmutableSet<String> EQUALITIES = ImmutableSet.of("=", "<>", "<=>", "in");
+  private static final ImmutableSet<String> NULL_TESTS = ImmutableSet.of("is null", "isnull");
 
   private static final UnaryOperator<SqlExpression> TO_DOUBLE = createCast("double");
   private static final ImmutableList<UnaryOperator<SqlExpression>> NUMBER_CASTS =
@@ -46,6 +48,11 @@ record FieldTyping(
   /** Returns {@code expression} with the casts that its fields and its column need. */
   SqlExpression insertCasts(SqlExpression expression) {
     SqlExpression typed = rewritePart(expression);
+    if (storesEmptyAsNull(targetType)
+        && typed instanceof Call call
+        && StrictChecks.COALESCING_FUNCTIONS.contains(call.name())) {
+      typed = mapArguments(call, part -> isVariableText(part) ? createNullIfEmpty(part) : part);
+    }
     if (Objects.equals(Types.DATE, targetType) && isText(typed)) {
       return createCast("date").apply(typed);
     }
@@ -94,7 +101,38 @@ record FieldTyping(
     if (ORDERINGS.contains(call.name()) || EQUALITIES.contains(call.name())) {
       return rewriteComparison(call);
     }
+    if (NULL_TESTS.contains(call.name())
+        || StrictChecks.COALESCING_FUNCTIONS.contains(call.name())) {
+      return mapArguments(call, this::replaceEmptyFieldByNull);
+    }
+    if (call.name().equals("nullif") && call.arguments().size() == 2) {
+      return new Call(
+          "if",
+          rewriteComparison(new Call("=", call.arguments())),
+          new Constant(null),
+          call.arguments().getFirst());
+    }
     return call.name().equals("simple case") ? rewriteSimpleCase(call.arguments()) : call;
+  }
+
+  /** Makes {@code part} NULL where it returns an empty field that its column stores as NULL. */
+  private SqlExpression replaceEmptyFieldByNull(SqlExpression part) {
+    if (part instanceof Call call && StrictChecks.BRANCHING_FUNCTIONS.contains(call.name())) {
+      return mapArguments(call, this::replaceEmptyFieldByNull);
+    }
+    return part instanceof SqlExpression.ColumnName
+            && isText(part)
+            && storesEmptyAsNull(findColumnType(compiler.apply(part)))
+        ? createNullIfEmpty(part)
+        : part;
+  }
+
+  private static boolean storesEmptyAsNull(@Nullable DataType columnType) {
+    return columnType != null && !Types.isString(columnType);
+  }
+
+  private static SqlExpression createNullIfEmpty(SqlExpression text) {
+    return new Call("nullif", text, new Constant(""));
   }
 
   private SqlExpression convertToNumber(SqlExpression text) {
@@ -118,9 +156,16 @@ record FieldTyping(
     return new Call("searched case", branches);
   }
 
-  /** Compares texts in the first type that holds them all, and otherwise as text. */
-  private SqlExpression rewriteComparison(Call call) {
-    List<Expr> operands = call.arguments().stream().map(compiler).toList();
+  /**
+   * Compares texts in the first type that holds them all, and otherwise as text. An empty number or
+   * date is NULL, unless it is compared with the empty string.
+   */
+  private SqlExpression rewriteComparison(Call original) {
+    List<Expr> operands = original.arguments().stream().map(compiler).toList();
+    Call call =
+        operands.contains(Expressions.createConstant(""))
+            ? original
+            : mapArguments(original, this::replaceEmptyFieldByNull);
     if (EQUALITIES.contains(call.name()) && comparesBooleans(operands)) {
       return mapArguments(call, part -> isText(part) ? replaceBooleanByDigit(part) : part);
     }
@@ -140,7 +185,7 @@ record FieldTyping(
       return List.of();
     }
     for (Expr operand : operands) {
-      DataType type = findColumnType(operand);
+      DataType type = findResultColumnType(operand);
       if (type != null && Types.isTemporal(type)) {
         return List.of(createCast("datetime", 6));
       }
@@ -150,8 +195,31 @@ record FieldTyping(
     }
     // Placeholders are ordered as numbers. They are equal as text, since 007 and 7 may be codes.
     boolean areUntyped =
-        operands.stream().allMatch(part -> Expressions.hasColumns(part) && !readsTextColumn(part));
-    return areUntyped && ORDERINGS.contains(operator) ? NUMBER_CASTS : List.of();
+        operands.stream().anyMatch(Expressions::hasColumns)
+            && operands.stream().noneMatch(this::readsTextColumn);
+    if (!areUntyped || !ORDERINGS.contains(operator)) {
+      return List.of();
+    }
+    return targetType != null && Types.isTemporal(targetType)
+        ? ImmutableList.copyOf(Iterables.concat(NUMBER_CASTS, List.of(createCast("datetime", 6))))
+        : NUMBER_CASTS;
+  }
+
+  /** Returns the column type of the first field that {@code operand} can return unchanged. */
+  private @Nullable DataType findResultColumnType(Expr operand) {
+    if (!(operand instanceof Expr.Call call) || readsTextColumn(call)) {
+      return findColumnType(operand);
+    }
+    boolean isBranching = StrictChecks.BRANCHING_FUNCTIONS.contains(call.function());
+    int lastIndex = call.arguments().size() - 1;
+    DataType type = null;
+    for (int index = 0; type == null && index <= lastIndex; index++) {
+      if (call.function().equals("coalesce")
+          || (isBranching && (index % 2 == 1 || index == lastIndex))) {
+        type = findResultColumnType(call.arguments().get(index));
+      }
+    }
+    return type;
   }
 
   /** JSON gives a boolean as 1 or 0, CSV in either way, and conditions are written for both. */
@@ -195,6 +263,10 @@ record FieldTyping(
   private boolean isText(SqlExpression part) {
     return !(part instanceof SqlExpression.HexLiteral)
         && Types.isString(compiler.apply(part).type());
+  }
+
+  private boolean isVariableText(SqlExpression part) {
+    return !(part instanceof Constant) && isText(part);
   }
 
   private static UnaryOperator<SqlExpression> createDecimalCast(int scale) {

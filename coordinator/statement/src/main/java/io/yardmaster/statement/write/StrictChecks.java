@@ -26,12 +26,16 @@ final class StrictChecks {
   /** A check repeats a part of the expression, so together they can be much larger than it. */
   private static final int MAX_NODE_COUNT = 200_000;
 
-  private static final ImmutableSet<String> BRANCHING_FUNCTIONS =
+  static final ImmutableSet<String> BRANCHING_FUNCTIONS =
       ImmutableSet.of("case", "searched case", "if");
   private static final ImmutableSet<String> CONDITIONAL_FUNCTIONS =
       ImmutableSet.of("nullif", "and", "or");
-  private static final ImmutableSet<String> COALESCING_FUNCTIONS =
+  static final ImmutableSet<String> COALESCING_FUNCTIONS =
       ImmutableSet.of("coalesce", "ifnull", "nvl");
+
+  /** These convert their input to a date, but can return text or a number. */
+  private static final ImmutableSet<String> DATE_CONVERSIONS =
+      ImmutableSet.of("from_unixtime", "unix_timestamp", "str_to_date");
 
   private final Function<SqlExpression, Expr> compiler;
   private final DataType resultType;
@@ -50,7 +54,7 @@ final class StrictChecks {
     Expr result = compiler.apply(expression);
     StrictChecks builder = new StrictChecks(result.type(), compiler);
     builder.checkCasts(result, List.of());
-    builder.checkDateFunctions(expression);
+    builder.checkCalls(expression, List.of());
     return builder.combineChecks(result, builder.checks);
   }
 
@@ -111,32 +115,55 @@ final class StrictChecks {
     }
   }
 
-  /** Only the syntax tree tells a function's own range check from a condition of the client's. */
-  private void checkDateFunctions(SqlExpression part) {
+  /**
+   * Checks date functions and explicit casts. Only the syntax tree tells a function's own range
+   * check from a condition of the client's.
+   */
+  private void checkCalls(SqlExpression part, List<Expr> enclosingCoalesces) {
     if (part instanceof SqlExpression.Cast cast) {
-      checkDateFunction(part, "CAST", List.of(cast.operand()));
-    } else if (part instanceof SqlExpression.Call call
-        && BRANCHING_FUNCTIONS.contains(call.name())) {
+      checkCall(part, "CAST", List.of(cast.operand()), enclosingCoalesces);
+    }
+    if (!(part instanceof SqlExpression.Call call)) {
+      return;
+    }
+    if (BRANCHING_FUNCTIONS.contains(call.name())) {
       checkBranches(
           call.arguments(),
           condition ->
               compiler.apply(
                   new SqlExpression.Call("not", new SqlExpression.Call("not", condition))),
-          this::checkDateFunctions);
-    } else if (part instanceof SqlExpression.Call written
-        && !CONDITIONAL_FUNCTIONS.contains(written.name())
-        && !COALESCING_FUNCTIONS.contains(written.name())) {
-      SqlExpression.Call call = CallRewriter.rewriteCall(written);
-      checkDateFunction(call, call.name(), call.arguments());
+          branch -> checkCalls(branch, enclosingCoalesces));
+    } else if (COALESCING_FUNCTIONS.contains(call.name())) {
+      List<Expr> outputs =
+          Expressions.concatLists(enclosingCoalesces, List.of(compiler.apply(call)));
+      call.arguments().forEach(argument -> checkCalls(argument, outputs));
+    } else if (call.name().equals("nullif")) {
+      checkCalls(call.arguments().getFirst(), enclosingCoalesces);
+    } else if (!CONDITIONAL_FUNCTIONS.contains(call.name())) {
+      SqlExpression.Call rewritten = CallRewriter.rewriteCall(call);
+      checkCall(rewritten, rewritten.name(), rewritten.arguments(), enclosingCoalesces);
     }
   }
 
-  private void checkDateFunction(SqlExpression call, String name, List<SqlExpression> arguments) {
-    arguments.forEach(this::checkDateFunctions);
+  private void checkCall(
+      SqlExpression call,
+      String name,
+      List<SqlExpression> arguments,
+      List<Expr> enclosingCoalesces) {
+    arguments.forEach(argument -> checkCalls(argument, enclosingCoalesces));
     Expr value = compiler.apply(call);
-    if (Types.isTemporal(value.type())) {
-      addCheck(
-          arguments.stream().map(compiler).toList(), List.of(value), name + " gives no valid date");
+    boolean isDateFunction = Types.isTemporal(value.type()) || DATE_CONVERSIONS.contains(name);
+    if (!isDateFunction
+        && (!(call instanceof SqlExpression.Cast) || Types.isString(value.type()))) {
+      return;
+    }
+    List<Expr> inputs = arguments.stream().map(compiler).toList();
+    List<Expr> outputs = Expressions.concatLists(enclosingCoalesces, List.of(value));
+    if (isDateFunction) {
+      addCheck(inputs, outputs, name + " gives no valid date");
+    } else if (!Types.isString(inputs.getFirst().type())) {
+      // checkCasts covers the casts of text.
+      addCheck(inputs, outputs, "expected " + value.type().getKind());
     }
   }
 

@@ -60,14 +60,17 @@ class SparkReplyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "WRITES-30: a retry without the cookie looks like a valid batch", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "WRITES-30: a retry without the cookie looks like a valid batch",
+      withExceptions = AssertionError.class)
   void refusesRetryWithoutCookie() throws IOException {
     IssueDatabase database = IssueDatabase.create("CREATE TABLE scans (k INT)" + ONE_BUCKET);
     HttpURLConnection failure = sendLoad(database, Map.of("label", SPARK_LABEL), "x");
     int failureStatus = failure.getResponseCode();
     failure.disconnect();
 
-    HttpURLConnection retry = sendLoad(database, Map.of("label", "spark-doris-2-4-0-1799503145000"), "1");
+    HttpURLConnection retry =
+        sendLoad(database, Map.of("label", "spark-doris-2-4-0-1799503145000"), "1");
     int retryStatus = retry.getResponseCode();
     retry.disconnect();
 

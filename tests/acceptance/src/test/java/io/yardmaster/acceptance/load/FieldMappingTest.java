@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks which values the fields and headers of a Stream Load give the columns. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -65,6 +67,23 @@ class FieldMappingTest {
 
     assertThat(reply.path("Status").asText()).as("%s %s", headers, body).isEqualTo("Fail");
     assertThat(reply.path("Message").asText()).contains(expectedMessage);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-37: GREATEST of a field and an unquoted number is a DOUBLE",
+      withExceptions = AssertionError.class)
+  void keepsDigitsInGreatestOfFieldAndNumber() {
+    storesRows("columns:x,id=greatest(x,0)", "340123450000000017", "id=340123450000000017");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRITES-37: a comparison of a date field with an unquoted number is NULL",
+      withExceptions = AssertionError.class)
+  void comparesDateFieldWithNumber() {
+    storesRows(
+        "columns:id,day ; merge_type:MERGE ; delete:day<20240601 and id>0", "1,2024-01-01", "");
   }
 
   private JsonNode sendLoad(String table, String headerList, String body) {
