@@ -1,5 +1,13 @@
 package io.yardmaster.ingest;
 
+import io.yardmaster.ingest.transaction.TransactionContext;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.lookup.CheckedStream;
+import io.yardmaster.metadata.proto.LoadLabel;
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +38,31 @@ import org.junit.jupiter.api.Test;
 class KeyLookupTest {
   private final FakeCluster cluster = new FakeCluster(1, 3);
   private final Table table = cluster.master.createTable(2, 1, cluster.random);
+  private final TransactionContext context = cluster.getService(0).getTransactionContext();
+  private final Budget memory =
+        new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), cluster.loop)
+            .getMemory(MemoryShare.LOADS);
+  private final KeyLookup lookup = new KeyLookup(context, (_, _, _, _) -> {}, memory, new SumBoundScanner());
+
+  @Test
+  void abortsCheckedStreamWhoseCommitThrows() {
+    WriteSchema schema = WriteSchema.ofAllColumns(table);
+    CheckedStream stream = new CheckedStream(lookup, schema, CommitOptions.UNCONDITIONAL, Optional.empty());
+    RowBuffer buffer = new RowBuffer(schema);
+    buffer.appendRows(
+        table.getPartition("p0").id(), Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.BIGINT, 1L)));
+    cluster.loop.advanceMillis(0);
+    stream.writeRows(buffer.takeRows(), () -> context.createDeadline(Duration.ofMinutes(1)));
+    cluster.loop.advanceMillis(100);
+    var timeout = new YardmasterException(ErrorCode.TIMEOUT, "The load exceeded its timeout");
+    LongSupplier expiredDeadline = () -> { throw timeout; };
+
+    assertThatThrownBy(() -> stream.commit(buffer.takeRows(), LoadLabel.getDefaultInstance(), expiredDeadline))
+        .isSameAs(timeout);
+    cluster.loop.advanceMillis(100);
+
+    assertThat(cluster.master.aborts).hasSize(1);
+  }
 
   @Test
   void keyIsNotNewWhileItsPartitionHasUnpublishedCommit() {
@@ -63,15 +96,6 @@ class KeyLookupTest {
                 LocalDateTime.MIN,
                 /* twoPhase= */ false)
             .orElseThrow();
-    Budget memory =
-        new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), cluster.loop)
-            .getMemory(MemoryShare.LOADS);
-    KeyLookup lookup =
-        new KeyLookup(
-            cluster.getService(0).getTransactionContext(),
-            (_, _, _, _) -> {},
-            memory,
-            new SumBoundScanner());
     RowSelection selection = new RowSelection((_, _) -> {});
     lookup.rejectNewKeys(
         rule,

@@ -98,7 +98,7 @@ public final class CheckedStream {
     }
   }
 
-  /** See {@link StreamingTransaction#commit}. */
+  /** See {@link StreamingTransaction#commit}. Aborts the transaction if it throws. */
   public CompletableFuture<LoadResult> commit(
       PartitionedRows lastRows, LoadLabel label, LongSupplier deadline) {
     try (readSet;
@@ -113,6 +113,9 @@ public final class CheckedStream {
       return hasUnrelatedDeletion(deadline)
           ? commitOnReadVersions(lastRows, label, deadline)
           : transaction.commit(lastRows, label, deadline);
+    } catch (RuntimeException e) {
+      abort();
+      throw e;
     }
   }
 
