@@ -1,5 +1,7 @@
 package io.yardmaster.master;
 
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -107,6 +109,23 @@ class SkewedClockTest extends ActiveMasterTestBase {
     loop.runFor(Duration.ofSeconds(12));
 
     assertThat(listPartitionNames()).contains(partitionName);
+  }
+
+  @Test
+  void precommitDelaysExpiryOfOnlyItsPartition() {
+    isOnlyVoter = true;
+    long tableId = executeCommand(defineDynamicTable()).getObjectId();
+    Commit.Builder precommit = createPrecommit().setTableId(tableId);
+    precommit.getLabelsBuilder(0).setTableName("daily");
+    precommit.getPartitionsBuilder(0).setPartitionId(term.getImage().catalog().getTable(tableId).getPartition("p1970010100").id());
+    assertThat(executeCommit(precommit).getState()).isEqualTo(TransactionState.PRECOMMITTED);
+
+    for (int hour = 1; hour <= 3; hour++) {
+      loop.shiftWallClock(Duration.ofHours(1));
+      loop.runFor(Duration.ofSeconds(6));
+    }
+
+    assertThat(listPartitionNames()).containsExactly("p1970010100", "p1970010102", "p1970010103");
   }
 
   private void reportClock(String address, Duration sinceEpoch) {

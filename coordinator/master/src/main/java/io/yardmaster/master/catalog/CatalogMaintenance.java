@@ -128,7 +128,7 @@ public final class CatalogMaintenance {
     planExpiry(table, now, this::measureAge).ifPresent(planned::add);
     try {
       DynamicPartitioning.parse(table.definition(), zone)
-          .ifPresent(rule -> planned.addAll(rule.planCommands(table, now)));
+          .ifPresent(rule -> planned.addAll(rule.planCommands(table, image, now)));
       return new Plan(table, planned, Optional.empty());
     } catch (RuntimeException e) {
       // The properties are journaled, so every later master would fail in the same way.

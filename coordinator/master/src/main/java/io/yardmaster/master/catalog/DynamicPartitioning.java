@@ -1,5 +1,12 @@
 package io.yardmaster.master.catalog;
 
+import io.yardmaster.metadata.proto.PartitionWrite;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Collection;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
@@ -192,7 +199,7 @@ public record DynamicPartitioning(
   }
 
   /** Returns the commands that bring {@code table} up to date. Drops go to the recycle bin. */
-  List<Command> planCommands(Table table, Instant now) {
+  List<Command> planCommands(Table table, MetadataImage image, Instant now) {
     List<Command> commands = new ArrayList<>();
     PartitionIndex existing = table.partitions();
     List<PartitionDefinition> missing = existing.findMissing(listRequiredPartitions(now));
@@ -206,9 +213,7 @@ public record DynamicPartitioning(
                       .setSkipExisting(true))
               .build());
     }
-    List<String> expiredNames =
-        listExpiredPartitions(table, now).stream().map(PartitionIndex.Entry::name).toList();
-    if (!expiredNames.isEmpty()) {
+    for (List<String> expiredNames : groupNamesByPrecommit(listExpiredPartitions(table, now), image)) {
       commands.add(
           Command.newBuilder()
               .setDropPartitions(
@@ -218,6 +223,24 @@ public record DynamicPartitioning(
               .build());
     }
     return commands;
+  }
+
+  /** Separates the partitions with a pre-commit, so that the refusal of their drop delays no other. */
+  private static Collection<List<String>> groupNamesByPrecommit(List<PartitionIndex.Entry> entries, MetadataImage image) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> precommittedIds =
+        image.unfinishedTransactions().values().stream()
+            .map(UnfinishedTransaction::getStatus)
+            .filter(status -> status.getState() == TransactionState.PRECOMMITTED)
+            .flatMap(status -> status.getPartitionsList().stream())
+            .map(PartitionWrite::getPartitionId)
+            .collect(Collectors.toSet());
+    return entries.stream()
+        .collect(Collectors.groupingBy(entry -> precommittedIds.contains(entry.id()), TreeMap::new,
+            Collectors.mapping(PartitionIndex.Entry::name, Collectors.toList())))
+        .values();
   }
 
   /** Returns the partitions of {@code table} that end before the first kept period. */

@@ -1,5 +1,6 @@
 package io.yardmaster.master.catalog;
 
+import io.yardmaster.metadata.MetadataImage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +65,7 @@ class DynamicPartitioningTest {
 
     List<Command> commands =
         rule.planCommands(
-            new Table(1, 2, "events", TableDefinition.getDefaultInstance(), index),
+            new Table(1, 2, "events", TableDefinition.getDefaultInstance(), index), MetadataImage.EMPTY,
             NOW.plus(Duration.ofDays(2)));
 
     assertThat(commands.getFirst().getAddPartitions().getPartitionsList())
