@@ -1,13 +1,5 @@
 package io.yardmaster.ingest;
 
-import io.yardmaster.ingest.transaction.TransactionContext;
-import io.yardmaster.ingest.transaction.RowBuffer;
-import io.yardmaster.ingest.transaction.CommitOptions;
-import io.yardmaster.ingest.lookup.CheckedStream;
-import io.yardmaster.metadata.proto.LoadLabel;
-import java.util.function.LongSupplier;
-import java.util.Optional;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,18 +13,26 @@ import io.yardmaster.common.YardmasterException;
 import io.yardmaster.engine.type.Types;
 import io.yardmaster.engine.vector.Batch;
 import io.yardmaster.engine.vector.Vector;
+import io.yardmaster.ingest.lookup.CheckedStream;
 import io.yardmaster.ingest.lookup.KeyLookup;
 import io.yardmaster.ingest.lookup.NewKeyRule;
 import io.yardmaster.ingest.lookup.SumBoundScanner;
 import io.yardmaster.ingest.row.RowSelection;
+import io.yardmaster.ingest.transaction.CommitOptions;
+import io.yardmaster.ingest.transaction.RowBuffer;
+import io.yardmaster.ingest.transaction.TransactionContext;
 import io.yardmaster.ingest.transaction.WriteSchema;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
+import io.yardmaster.metadata.proto.LoadLabel;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.DataType;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class KeyLookupTest {
@@ -40,24 +40,31 @@ class KeyLookupTest {
   private final Table table = cluster.master.createTable(2, 1, cluster.random);
   private final TransactionContext context = cluster.getService(0).getTransactionContext();
   private final Budget memory =
-        new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), cluster.loop)
-            .getMemory(MemoryShare.LOADS);
-  private final KeyLookup lookup = new KeyLookup(context, (_, _, _, _) -> {}, memory, new SumBoundScanner());
+      new Admission(Settings.DEFAULTS, new SimpleMeterRegistry(), cluster.loop)
+          .getMemory(MemoryShare.LOADS);
+  private final KeyLookup lookup =
+      new KeyLookup(context, (_, _, _, _) -> {}, memory, new SumBoundScanner());
 
   @Test
   void abortsCheckedStreamWhoseCommitThrows() {
     WriteSchema schema = WriteSchema.ofAllColumns(table);
-    CheckedStream stream = new CheckedStream(lookup, schema, CommitOptions.UNCONDITIONAL, Optional.empty());
+    CheckedStream stream =
+        new CheckedStream(lookup, schema, CommitOptions.UNCONDITIONAL, Optional.empty());
     RowBuffer buffer = new RowBuffer(schema);
     buffer.appendRows(
-        table.getPartition("p0").id(), Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.BIGINT, 1L)));
+        table.getPartition("p0").id(),
+        Batch.of(1, Vector.of(Types.BIGINT, 0L), Vector.of(Types.BIGINT, 1L)));
     cluster.loop.advanceMillis(0);
     stream.writeRows(buffer.takeRows(), () -> context.createDeadline(Duration.ofMinutes(1)));
     cluster.loop.advanceMillis(100);
     var timeout = new YardmasterException(ErrorCode.TIMEOUT, "The load exceeded its timeout");
-    LongSupplier expiredDeadline = () -> { throw timeout; };
+    LongSupplier expiredDeadline =
+        () -> {
+          throw timeout;
+        };
 
-    assertThatThrownBy(() -> stream.commit(buffer.takeRows(), LoadLabel.getDefaultInstance(), expiredDeadline))
+    assertThatThrownBy(
+            () -> stream.commit(buffer.takeRows(), LoadLabel.getDefaultInstance(), expiredDeadline))
         .isSameAs(timeout);
     cluster.loop.advanceMillis(100);
 

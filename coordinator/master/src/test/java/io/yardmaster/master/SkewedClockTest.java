@@ -1,7 +1,5 @@
 package io.yardmaster.master;
 
-import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -11,8 +9,10 @@ import io.yardmaster.consensus.Membership;
 import io.yardmaster.consensus.MetadataJournal;
 import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.metadata.proto.Command;
+import io.yardmaster.metadata.proto.Commit;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.metadata.replay.AppliedEntry;
 import io.yardmaster.protocol.TypeKind;
 import java.time.Duration;
@@ -117,7 +117,10 @@ class SkewedClockTest extends ActiveMasterTestBase {
     long tableId = executeCommand(defineDynamicTable()).getObjectId();
     Commit.Builder precommit = createPrecommit().setTableId(tableId);
     precommit.getLabelsBuilder(0).setTableName("daily");
-    precommit.getPartitionsBuilder(0).setPartitionId(term.getImage().catalog().getTable(tableId).getPartition("p1970010100").id());
+    precommit
+        .getPartitionsBuilder(0)
+        .setPartitionId(
+            term.getImage().catalog().getTable(tableId).getPartition("p1970010100").id());
     assertThat(executeCommit(precommit).getState()).isEqualTo(TransactionState.PRECOMMITTED);
 
     for (int hour = 1; hour <= 3; hour++) {

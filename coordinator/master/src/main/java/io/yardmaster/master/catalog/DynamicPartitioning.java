@@ -1,12 +1,5 @@
 package io.yardmaster.master.catalog;
 
-import io.yardmaster.metadata.proto.PartitionWrite;
-import io.yardmaster.metadata.proto.TransactionState;
-import io.yardmaster.metadata.proto.UnfinishedTransaction;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Collection;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
@@ -23,8 +16,11 @@ import io.yardmaster.metadata.proto.ColumnDefinition;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.PartitionKey;
+import io.yardmaster.metadata.proto.PartitionWrite;
 import io.yardmaster.metadata.proto.Partitioning;
 import io.yardmaster.metadata.proto.TableDefinition;
+import io.yardmaster.metadata.proto.TransactionState;
+import io.yardmaster.metadata.proto.UnfinishedTransaction;
 import io.yardmaster.protocol.Literal;
 import io.yardmaster.protocol.TypeKind;
 import java.time.DayOfWeek;
@@ -35,11 +31,15 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAdjusters;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -213,7 +213,8 @@ public record DynamicPartitioning(
                       .setSkipExisting(true))
               .build());
     }
-    for (List<String> expiredNames : groupNamesByPrecommit(listExpiredPartitions(table, now), image)) {
+    for (List<String> expiredNames :
+        groupNamesByPrecommit(listExpiredPartitions(table, now), image)) {
       commands.add(
           Command.newBuilder()
               .setDropPartitions(
@@ -225,8 +226,11 @@ public record DynamicPartitioning(
     return commands;
   }
 
-  /** Separates the partitions with a pre-commit, so that the refusal of their drop delays no other. */
-  private static Collection<List<String>> groupNamesByPrecommit(List<PartitionIndex.Entry> entries, MetadataImage image) {
+  /**
+   * Separates the partitions with a pre-commit, so that the refusal of their drop delays no other.
+   */
+  private static Collection<List<String>> groupNamesByPrecommit(
+      List<PartitionIndex.Entry> entries, MetadataImage image) {
     if (entries.isEmpty()) {
       return List.of();
     }
@@ -238,8 +242,11 @@ public record DynamicPartitioning(
             .map(PartitionWrite::getPartitionId)
             .collect(Collectors.toSet());
     return entries.stream()
-        .collect(Collectors.groupingBy(entry -> precommittedIds.contains(entry.id()), TreeMap::new,
-            Collectors.mapping(PartitionIndex.Entry::name, Collectors.toList())))
+        .collect(
+            Collectors.groupingBy(
+                entry -> precommittedIds.contains(entry.id()),
+                TreeMap::new,
+                Collectors.mapping(PartitionIndex.Entry::name, Collectors.toList())))
         .values();
   }
 

@@ -1,10 +1,10 @@
 package io.yardmaster.master.catalog;
 
-import io.yardmaster.metadata.MetadataImage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import io.yardmaster.metadata.MetadataImage;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.ColumnDefinition;
@@ -65,7 +65,8 @@ class DynamicPartitioningTest {
 
     List<Command> commands =
         rule.planCommands(
-            new Table(1, 2, "events", TableDefinition.getDefaultInstance(), index), MetadataImage.EMPTY,
+            new Table(1, 2, "events", TableDefinition.getDefaultInstance(), index),
+            MetadataImage.EMPTY,
             NOW.plus(Duration.ofDays(2)));
 
     assertThat(commands.getFirst().getAddPartitions().getPartitionsList())

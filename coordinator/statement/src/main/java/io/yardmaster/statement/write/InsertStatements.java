@@ -175,7 +175,7 @@ public final class InsertStatements {
         context.getImage().supports(Feature.TABLE_LOADERS)
             ? context.awaitResult(context.getCluster().master().allocateTxnId().copy())
             : 0;
-    long tableId = createLoadedTable(command.toBuilder().setLoaderTxnId(loaderTxnId).build());
+    long tableId = createLoadedTable(name, command.toBuilder().setLoaderTxnId(loaderTxnId).build());
     try {
       MetadataImage image = context.getCluster().metadata().getImage();
       LoadRequest request =
@@ -184,17 +184,17 @@ public final class InsertStatements {
               .build();
       return loadQueryResult(request, planStoredQuery(statement.query(), request.columns()));
     } catch (RuntimeException e) {
-      dropCreatedTable(tableId, loaderTxnId != 0, YardmasterException.from(e));
+      dropCreatedTable(name, tableId, loaderTxnId != 0, YardmasterException.from(e));
       throw e;
     }
   }
 
   /** The command can fail after it has created the table, such as when its replicas are late. */
-  private long createLoadedTable(Command.CreateTable command) {
+  private long createLoadedTable(TableName name, Command.CreateTable command) {
     try {
       return context.executeCommand(Command.newBuilder().setCreateTable(command)).getObjectId();
     } catch (LateReplicasException e) {
-      dropCreatedTable(e.getObjectId(), command.getLoaderTxnId() != 0, e);
+      dropCreatedTable(name, e.getObjectId(), command.getLoaderTxnId() != 0, e);
       throw e;
     } catch (YardmasterException e) {
       if (command.getLoaderTxnId() != 0) {
@@ -214,7 +214,8 @@ public final class InsertStatements {
     }
   }
 
-  private void dropCreatedTable(long tableId, boolean hasLoader, YardmasterException loadFailure) {
+  private void dropCreatedTable(
+      TableName name, long tableId, boolean hasLoader, YardmasterException loadFailure) {
     Command.DropTable.Builder drop =
         Command.DropTable.newBuilder().setTableId(tableId).setForceIfUnused(true);
     try {
@@ -222,7 +223,10 @@ public final class InsertStatements {
       if (!(hasLoader && tryDropUnloadedTable(tableId))
           && loadFailure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
         // Into the recycle bin, if another client has already loaded rows.
-        context.executeCommand(Command.newBuilder().setDropTable(drop));
+        context.executeCommand(
+            Command.newBuilder()
+                .setDropTable(drop)
+                .addResolvedTables(name.toResolvedTable(tableId)));
       }
     } catch (YardmasterException e) {
       throw new YardmasterException(

@@ -1,11 +1,18 @@
 package io.yardmaster.acceptance.issues;
 
 import static io.yardmaster.acceptance.issues.IssueDatabase.ONE_BUCKET;
+import static io.yardmaster.acceptance.issues.IssueDatabase.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.yardmaster.cli.cluster.Polling;
 import io.yardmaster.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +135,40 @@ class WriteOutcomeTest {
 
     assertThat(database.executeSql("SHOW TABLES LIKE 'copy'")).isEmpty();
     assertThat(database.isAccepted("RECOVER TABLE copy")).isFalse();
+  }
+
+  @Test
+  void failedCreateTableAsSelectKeepsRowsOfSwappedTable() throws SQLException {
+    IssueDatabase database = IssueDatabase.create("CREATE TABLE live (k BIGINT)" + ONE_BUCKET);
+    String endlessCreation =
+        "CREATE TABLE %s.staging %s AS SELECT count(*) AS k FROM numbers('number' = '1000000') a, numbers('number' = '100000') b WHERE md5(a.number + b.number) = ''"
+            .formatted(database.name(), ONE_BUCKET);
+    try (Connection connection = database.client().openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet connectionId = statement.executeQuery("SELECT connection_id()");
+      assertThat(connectionId.next()).isTrue();
+      String killStatement = "KILL QUERY " + connectionId.getString(1);
+      FutureTask<Boolean> creation = new FutureTask<>(() -> statement.execute(endlessCreation));
+      Thread.ofPlatform().daemon().start(creation);
+      try {
+        Polling.requireWithin(
+            TIMEOUT,
+            "a load into the new table",
+            () -> database.isAccepted("INSERT INTO staging VALUES (7)"));
+        database.executeSql("ALTER TABLE live REPLACE WITH TABLE staging");
+      } finally {
+        Polling.requireWithin(
+            TIMEOUT,
+            "the end of CREATE TABLE AS SELECT",
+            () -> {
+              database.trySql(killStatement);
+              return creation.isDone();
+            });
+      }
+      assertThat(creation.exceptionNow()).isInstanceOf(SQLException.class);
+    }
+
+    assertThat(database.trySql("SELECT DISTINCT k FROM live")).containsExactly("7");
   }
 
   @Test
