@@ -40,6 +40,7 @@ final class JsonFieldExtractor {
   }
 
   private final RowConsumer consumer;
+  private final List<JsonPath> paths;
   private final boolean matchesByName;
   private final TrieNode root = new TrieNode();
   private final TextRow row;
@@ -52,6 +53,7 @@ final class JsonFieldExtractor {
   JsonFieldExtractor(InputFields fields, List<JsonPath> paths, RowConsumer consumer) {
     this.consumer = consumer;
     this.fields = fields;
+    this.paths = paths;
     matchesByName = paths.isEmpty();
     row = new TextRow(fields.getCount());
     for (int i = 0; i < (matchesByName ? fields.getCount() : paths.size()); i++) {
@@ -243,6 +245,7 @@ final class JsonFieldExtractor {
       throw new InvalidRowException(rejectionReason);
     }
     if (!matchesByName) {
+      checkKeyPaths();
       return;
     }
     if (similarFieldsByKey.size() > MAX_TRACKED_UNKNOWN_KEYS) {
@@ -255,6 +258,21 @@ final class JsonFieldExtractor {
               ("column %s is missing, and the unknown key \"%s\" resembles it; correct the key, or"
                       + " map keys to columns with the header jsonpaths")
                   .formatted(fields.names().get(fieldIndex), key));
+        }
+      }
+    }
+  }
+
+  /** Paths are case-sensitive, and rows without their key would replace each other. */
+  private void checkKeyPaths() throws InvalidRowException {
+    for (int fieldIndex : consumer.findMissingKeyFields(row)) {
+      for (Step step : paths.get(fieldIndex).steps()) {
+        for (String key : unknownKeys) {
+          if (step instanceof Member(String name) && name.equalsIgnoreCase(key) && !name.equals(key)) {
+            throw new InvalidRowException(
+                "key field %s is missing, and the unknown key \"%s\" differs from \"%s\" in its path only in letter case; correct the header jsonpaths"
+                    .formatted(fields.names().get(fieldIndex), key, name));
+          }
         }
       }
     }

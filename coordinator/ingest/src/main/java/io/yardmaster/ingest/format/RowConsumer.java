@@ -1,5 +1,6 @@
 package io.yardmaster.ingest.format;
 
+import java.util.List;
 import java.util.Optional;
 
 /** Receives the rows of an input, in order. It ends the reading by throwing. */
@@ -36,4 +37,9 @@ public interface RowConsumer {
 
   /** Reports a malformed row. The reader continues with the next one. */
   void rejectRow(long lineNumber, String reason, String rowText);
+
+  /** Returns the fields of a UNIQUE key if {@code row} lacks all of them and each becomes NULL. */
+  default List<Integer> findMissingKeyFields(TextRow row) {
+    return List.of();
+  }
 }

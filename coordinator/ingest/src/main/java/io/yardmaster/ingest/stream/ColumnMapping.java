@@ -196,6 +196,23 @@ final class ColumnMapping {
             .filter(column -> fieldIndex != sequenceSlot || column.getDefaultCurrentTimestamp());
   }
 
+  /** Returns the fields of a UNIQUE key, if each of its columns is nullable and has an input field. */
+  List<Integer> findNullableKeyFields() {
+    TableDefinition definition = table.definition();
+    if (definition.getKeyModel() != KeyModel.UNIQUE) {
+      return List.of();
+    }
+    List<Integer> keyFields = new ArrayList<>();
+    for (ColumnDefinition key : definition.getColumnsList().subList(0, definition.getKeyColumnCount())) {
+      int slot = findCopiedSlot(findSlot(key.getColumn().getColumnId()));
+      if (slot < 0 || slot >= fieldCount || !key.getColumn().getNullable()) {
+        return List.of();
+      }
+      keyFields.add(slot);
+    }
+    return List.copyOf(keyFields);
+  }
+
   /** A placeholder may discard a marker only if the marked row would overwrite no stored one. */
   void declareDeleteMarker(int fieldIndex) {
     if (!dataSources.get(fieldIndex) && table.definition().hasDeleteMarkerColumnId()) {

@@ -43,6 +43,7 @@ final class RowBatcher implements RowConsumer {
   private final StreamLoadOptions options;
   private final RowReport report;
   private final int maxBatchRowCount;
+  private final List<Integer> nullableKeyFields;
 
   /** Whether a delete marker can follow its row, so that a full batch waits for the next row. */
   private final boolean mayHaveTrailingMarker;
@@ -76,6 +77,7 @@ final class RowBatcher implements RowConsumer {
     this.options = options;
     this.report = report;
     maxBatchRowCount = load.getMaxBatchRowCount();
+    nullableKeyFields = mapping.findNullableKeyFields();
     mayHaveTrailingMarker =
         options.format() instanceof InputFormat.Json json && !json.root().steps().isEmpty();
     batch = new BatchBuilder(getBatchTypes());
@@ -106,7 +108,28 @@ final class RowBatcher implements RowConsumer {
   }
 
   @Override
+  public List<Integer> findMissingKeyFields(TextRow row) {
+    for (int field : nullableKeyFields) {
+      if (row.isPresent(field) || getDefault(field) != null) {
+        return List.of();
+      }
+    }
+    return nullableKeyFields;
+  }
+
+  /** All CSV rows have the same fields, so without a key each would replace the previous one. */
+  private void checkHeaderHasKey(TextRow row) {
+    if (inputRowCount > 0 && options.format() instanceof InputFormat.Csv && !findMissingKeyFields(row).isEmpty()) {
+      throw new YardmasterException(
+          ErrorCode.INVALID_DATA,
+          "The header row lacks the key column %1$s, so the rows would replace each other; add it, or list the fields and %1$s=NULL in the header columns"
+              .formatted(mapping.getFields().names().get(nullableKeyFields.getFirst())));
+    }
+  }
+
+  @Override
   public void acceptRow(long lineNumber, TextRow row) {
+    checkHeaderHasKey(row);
     flushFullBatch();
     int fieldCount = getFieldCount();
     for (int field = 0; row.getLength() > Types.MAX_STRING_BYTES && field < fieldCount; field++) {
