@@ -49,9 +49,18 @@ public final class SqlTextParser {
    * the token's offset in code points.
    */
   public Map<Integer, String> findTokenReplacements(SqlText text) {
+    return visitStoredQuery(text).getReplacementsByOffset();
+  }
+
+  /** Returns the derived names of a stored query, by the offset of their expression's last code point. */
+  public Map<Integer, DerivedName> findDerivedNames(SqlText text) {
+    return visitStoredQuery(text).getDerivedNamesByStopOffset();
+  }
+
+  private SyntaxTreeBuilder visitStoredQuery(SqlText text) {
     SyntaxTreeBuilder builder = new SyntaxTreeBuilder(text, /* isStored= */ true);
     var _ = builder.buildQuery(parse(text, SqlParser::standaloneQuery).query());
-    return builder.getReplacementsByOffset();
+    return builder;
   }
 
   public SqlExpression parseExpression(SqlText text) {

@@ -40,6 +40,7 @@ public final class SyntaxTreeBuilder {
   private final boolean isStored;
   private final ExpressionTreeBuilder expressions;
   private final Map<Integer, String> replacementsByOffset = new HashMap<>();
+  private final Map<Integer, DerivedName> derivedNamesByStopOffset = new HashMap<>();
   private int depth;
   private long windowTokenCount;
 
@@ -170,10 +171,19 @@ public final class SyntaxTreeBuilder {
           decodeIdentifiers(all.identifierList()));
     }
     SqlParser.SingleColumnContext column = (SqlParser.SingleColumnContext) context;
-    return new SelectItem.SingleColumn(
+    var item = new SelectItem.SingleColumn(
         buildExpression(column.expression()),
         decodeColumnAlias(column),
         Syntax.getSourceText(column.expression()));
+    if (isStored && item.alias() == null && !item.getName().isEmpty() && item.sourceText().startsWith(item.getName())) {
+      derivedNamesByStopOffset.put(
+          column.stop.getStopIndex(), new DerivedName(item.getName(), column.start.getStartIndex()));
+    }
+    return item;
+  }
+
+  Map<Integer, DerivedName> getDerivedNamesByStopOffset() {
+    return derivedNamesByStopOffset;
   }
 
   private @Nullable String decodeColumnAlias(SqlParser.SingleColumnContext column) {

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 record SelectList(List<SelectList.Item> items) {
   static final SelectList EMPTY = new SelectList(List.of());
 
-  /** MySQL's limit for a name that is derived from an expression. */
-  private static final int MAX_DERIVED_NAME_LENGTH = 255;
-
   /** {@code source} is the field that the item repeats, if it is a plain column. */
   record Item(String name, SqlExpression expression, @Nullable Field source) {}
 
@@ -35,7 +32,7 @@ record SelectList(List<SelectList.Item> items) {
               column.expression() instanceof SqlExpression.ColumnName(List<String> name)
                   ? block.findField(name)
                   : null;
-          items.add(new Item(getName(column), column.expression(), source));
+          items.add(new Item(column.getName(), column.expression(), source));
         }
       }
       PlanLimits.checkColumnCount(items.size());
@@ -79,19 +76,6 @@ record SelectList(List<SelectList.Item> items) {
       throw new YardmasterException(ErrorCode.INVALID_ARGUMENT, "SELECT * EXCEPT leaves no column");
     }
     return items;
-  }
-
-  private static String getName(SelectItem.SingleColumn column) {
-    if (column.alias() != null) {
-      return column.alias();
-    }
-    String name =
-        switch (column.expression()) {
-          case SqlExpression.ColumnName(List<String> parts) -> parts.getLast();
-          case SqlExpression.Constant(String text, _) -> text;
-          default -> column.sourceText();
-        };
-    return name.substring(0, Math.min(name.length(), MAX_DERIVED_NAME_LENGTH));
   }
 
   @Nullable Item findItem(List<String> name) {

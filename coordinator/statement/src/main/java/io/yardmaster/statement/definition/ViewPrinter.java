@@ -6,8 +6,10 @@ import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifier;
 import static io.yardmaster.statement.support.SqlQuoting.quoteIdentifiers;
 import static io.yardmaster.statement.support.SqlQuoting.quoteString;
 
+import com.google.common.base.Suppliers;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.proto.ViewDefinition;
+import io.yardmaster.sql.DerivedName;
 import io.yardmaster.sql.SqlText;
 import io.yardmaster.sql.SqlTextParser;
 import io.yardmaster.sql.grammar.SqlLexer;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
@@ -44,42 +47,62 @@ public final class ViewPrinter {
         + (view.getColumnNamesCount() == 0 ? "" : " " + quoteIdentifiers(view.getColumnNamesList()))
         + (view.getComment().isEmpty() ? "" : " COMMENT " + quoteString(view.getComment()))
         + " AS "
-        + formatQuery(view, qualifierOffsets, findTokenReplacements(view, query));
+        + formatQuery(view, query, qualifierOffsets, findTokenReplacements(view, query));
   }
 
   private static Map<Integer, String> findTokenReplacements(ViewDefinition view, SqlText query) {
     if (!STORED_FORM_KEYWORD.matcher(view.getQueryText()).find()) {
       return Map.of();
     }
+    return parseOrGetEmpty(() -> new SqlTextParser().findTokenReplacements(query));
+  }
+
+  private static <T> Map<Integer, T> parseOrGetEmpty(Supplier<Map<Integer, T>> parser) {
     try {
-      return new SqlTextParser().findTokenReplacements(query);
+      return parser.get();
     } catch (YardmasterException _) {
       return Map.of(); // An adopted view may be invalid, and its text is needed to rewrite it.
     }
   }
 
-  /** Omits comments, because a dump puts the query inside an executable comment. */
+  /** Omits comments, because a dump puts the query inside an executable comment. A column whose name derives from text that is printed differently gets that name as its alias. */
   private static String formatQuery(
       ViewDefinition view,
+      SqlText query,
       Set<Integer> qualifierOffsets,
       Map<Integer, String> replacementsByOffset) {
     CharStream input = CharStreams.fromString(view.getQueryText());
     SqlLexer lexer = new SqlLexer(input);
     StringBuilder text = new StringBuilder();
+    Supplier<Map<Integer, DerivedName>> derivedNames =
+        Suppliers.memoize(() -> parseOrGetEmpty(() -> new SqlTextParser().findDerivedNames(query)));
     int previousEnd = 0;
+    int lastChangeOffset = -1;
     for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
       String gap = input.getText(new Interval(previousEnd, token.getStartIndex() - 1));
       text.append(gap.isBlank() ? gap : " ");
+ if (!gap.isBlank()) {
+lastChangeOffset = previousEnd;
+}
       // Stored text can have two adjacent minus signs, which start a comment in a client's text.
       if (token.getText().startsWith("-")
           && !text.isEmpty()
           && text.charAt(text.length() - 1) == '-') {
         text.append(' ');
+lastChangeOffset = previousEnd - 1;
       }
       if (qualifierOffsets.contains(token.getStartIndex())) {
         text.append(quoteIdentifier(view.getDefaultDatabase())).append('.');
+lastChangeOffset = token.getStartIndex();
       }
       text.append(replacementsByOffset.getOrDefault(token.getStartIndex(), token.getText()));
+      if (replacementsByOffset.containsKey(token.getStartIndex())) {
+        lastChangeOffset = token.getStartIndex();
+      }
+      DerivedName derivedName = lastChangeOffset < 0 ? null : derivedNames.get().get(token.getStopIndex());
+      if (derivedName != null && lastChangeOffset >= derivedName.startOffset()) {
+        text.append(" AS ").append(quoteIdentifier(derivedName.name()));
+      }
       previousEnd = token.getStopIndex() + 1;
     }
     return text.toString();
