@@ -33,7 +33,7 @@ class ViewPrinterTest {
   @Test
   void separatesAdjacentMinusSigns() {
     assertThat(printQuery("SELECT n --id\n, n*--1, '--' FROM t", "live"))
-        .isEqualTo("SELECT n - -id\n, n*- -1, '--' FROM t");
+        .isEqualTo("SELECT n - -id AS `n --id`\n, n*- -1 AS `n*--1`, '--' FROM t");
   }
 
   @Test
@@ -43,7 +43,7 @@ class ViewPrinterTest {
                 "SELECT group_concat(k ORDER BY 2, (0) DESC, 1) FROM a anti JOIN b ORDER BY 1",
                 "live"))
         .isEqualTo(
-            "SELECT group_concat(k ORDER BY NULL, (NULL) DESC, 1) FROM a `anti` JOIN b ORDER BY 1");
+            "SELECT group_concat(k ORDER BY NULL, (NULL) DESC, 1) AS `group_concat(k ORDER BY 2, (0) DESC, 1)` FROM a `anti` JOIN b ORDER BY 1");
   }
 
   private static String printQuery(String query, String database) {
