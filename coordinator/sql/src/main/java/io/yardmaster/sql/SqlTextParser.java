@@ -52,7 +52,10 @@ public final class SqlTextParser {
     return visitStoredQuery(text).getReplacementsByOffset();
   }
 
-  /** Returns the derived names of a stored query, by the offset of their expression's last code point. */
+  /**
+   * Returns the derived names of a stored query, by the offset of their expression's last code
+   * point.
+   */
   public Map<Integer, DerivedName> findDerivedNames(SqlText text) {
     return visitStoredQuery(text).getDerivedNamesByStopOffset();
   }

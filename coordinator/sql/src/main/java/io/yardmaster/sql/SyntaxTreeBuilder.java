@@ -171,13 +171,18 @@ public final class SyntaxTreeBuilder {
           decodeIdentifiers(all.identifierList()));
     }
     SqlParser.SingleColumnContext column = (SqlParser.SingleColumnContext) context;
-    var item = new SelectItem.SingleColumn(
-        buildExpression(column.expression()),
-        decodeColumnAlias(column),
-        Syntax.getSourceText(column.expression()));
-    if (isStored && item.alias() == null && !item.getName().isEmpty() && item.sourceText().startsWith(item.getName())) {
+    var item =
+        new SelectItem.SingleColumn(
+            buildExpression(column.expression()),
+            decodeColumnAlias(column),
+            Syntax.getSourceText(column.expression()));
+    if (isStored
+        && item.alias() == null
+        && !item.getName().isEmpty()
+        && item.sourceText().startsWith(item.getName())) {
       derivedNamesByStopOffset.put(
-          column.stop.getStopIndex(), new DerivedName(item.getName(), column.start.getStartIndex()));
+          column.stop.getStopIndex(),
+          new DerivedName(item.getName(), column.start.getStartIndex()));
     }
     return item;
   }

@@ -268,7 +268,9 @@ final class JsonFieldExtractor {
     for (int fieldIndex : consumer.findMissingKeyFields(row)) {
       for (Step step : paths.get(fieldIndex).steps()) {
         for (String key : unknownKeys) {
-          if (step instanceof Member(String name) && name.equalsIgnoreCase(key) && !name.equals(key)) {
+          if (step instanceof Member(String name)
+              && name.equalsIgnoreCase(key)
+              && !name.equals(key)) {
             throw new InvalidRowException(
                 "key field %s is missing, and the unknown key \"%s\" differs from \"%s\" in its path only in letter case; correct the header jsonpaths"
                     .formatted(fields.names().get(fieldIndex), key, name));

@@ -196,14 +196,17 @@ final class ColumnMapping {
             .filter(column -> fieldIndex != sequenceSlot || column.getDefaultCurrentTimestamp());
   }
 
-  /** Returns the fields of a UNIQUE key, if each of its columns is nullable and has an input field. */
+  /**
+   * Returns the fields of a UNIQUE key, if each of its columns is nullable and has an input field.
+   */
   List<Integer> findNullableKeyFields() {
     TableDefinition definition = table.definition();
     if (definition.getKeyModel() != KeyModel.UNIQUE) {
       return List.of();
     }
     List<Integer> keyFields = new ArrayList<>();
-    for (ColumnDefinition key : definition.getColumnsList().subList(0, definition.getKeyColumnCount())) {
+    for (ColumnDefinition key :
+        definition.getColumnsList().subList(0, definition.getKeyColumnCount())) {
       int slot = findCopiedSlot(findSlot(key.getColumn().getColumnId()));
       if (slot < 0 || slot >= fieldCount || !key.getColumn().getNullable()) {
         return List.of();

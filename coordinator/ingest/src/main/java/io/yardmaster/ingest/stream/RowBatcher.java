@@ -119,7 +119,9 @@ final class RowBatcher implements RowConsumer {
 
   /** All CSV rows have the same fields, so without a key each would replace the previous one. */
   private void checkHeaderHasKey(TextRow row) {
-    if (inputRowCount > 0 && options.format() instanceof InputFormat.Csv && !findMissingKeyFields(row).isEmpty()) {
+    if (inputRowCount > 0
+        && options.format() instanceof InputFormat.Csv
+        && !findMissingKeyFields(row).isEmpty()) {
       throw new YardmasterException(
           ErrorCode.INVALID_DATA,
           "The header row lacks the key column %1$s, so the rows would replace each other; add it, or list the fields and %1$s=NULL in the header columns"

@@ -65,7 +65,10 @@ public final class ViewPrinter {
     }
   }
 
-  /** Omits comments, because a dump puts the query inside an executable comment. A column whose name derives from text that is printed differently gets that name as its alias. */
+  /**
+   * Omits comments, because a dump puts the query inside an executable comment. A column whose name
+   * derives from text that is printed differently gets that name as its alias.
+   */
   private static String formatQuery(
       ViewDefinition view,
       SqlText query,
@@ -81,25 +84,26 @@ public final class ViewPrinter {
     for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
       String gap = input.getText(new Interval(previousEnd, token.getStartIndex() - 1));
       text.append(gap.isBlank() ? gap : " ");
- if (!gap.isBlank()) {
-lastChangeOffset = previousEnd;
-}
+      if (!gap.isBlank()) {
+        lastChangeOffset = previousEnd;
+      }
       // Stored text can have two adjacent minus signs, which start a comment in a client's text.
       if (token.getText().startsWith("-")
           && !text.isEmpty()
           && text.charAt(text.length() - 1) == '-') {
         text.append(' ');
-lastChangeOffset = previousEnd - 1;
+        lastChangeOffset = previousEnd - 1;
       }
       if (qualifierOffsets.contains(token.getStartIndex())) {
         text.append(quoteIdentifier(view.getDefaultDatabase())).append('.');
-lastChangeOffset = token.getStartIndex();
+        lastChangeOffset = token.getStartIndex();
       }
       text.append(replacementsByOffset.getOrDefault(token.getStartIndex(), token.getText()));
       if (replacementsByOffset.containsKey(token.getStartIndex())) {
         lastChangeOffset = token.getStartIndex();
       }
-      DerivedName derivedName = lastChangeOffset < 0 ? null : derivedNames.get().get(token.getStopIndex());
+      DerivedName derivedName =
+          lastChangeOffset < 0 ? null : derivedNames.get().get(token.getStopIndex());
       if (derivedName != null && lastChangeOffset >= derivedName.startOffset()) {
         text.append(" AS ").append(quoteIdentifier(derivedName.name()));
       }
