@@ -7,6 +7,8 @@
 - **Fix.** `ClauseBatch` sends the clauses as the steps of one request. With no commit or other command in flight, the master previews and checks
   each step on the result of the previous one, and then journals all of them in one entry. Records and replay are unchanged. Earlier masters do
   not know such a request, so it needs level 3.
+- **Caused by the fix,** and found by its independent tester (a model). Steps did not wait for the first heartbeats after a failover; now they do.
+  Two partitions that one statement drops under one name have no order, so `RECOVER` chose the wrong one. It now asks for the id.
 - **Cost.** All commits wait for two journal round trips during a statement with several such clauses.
 - **Test.** `replacement.test`, `CommandPreconditionTest`.
 - **Remains.** Commands for temporary partitions carry ids and versions, which do not exist before an earlier clause has been replayed. A clause

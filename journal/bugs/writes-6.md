@@ -15,5 +15,4 @@ may need a retry.
 
 **Test.** `CatalogChangeRaceTest`.
 
-**What remains.** The master and the load's coordinator must both be upgraded. An INSERT OVERWRITE is checked at its load's
-commit, so a swap after that counts as following the statement.
+**What remains.** The master and the load's coordinator must both be upgraded. For DDL and INSERT OVERWRITE, see [HISTORY-21](history-21.md).

@@ -3,6 +3,11 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import io.yardmaster.rpc.StorageClient;
+import io.yardmaster.master.term.MasterEnvironment;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.cluster.proto.AdminRequest;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
@@ -18,6 +23,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands with preconditions, or with several steps, beside other records. */
 class CommandPreconditionTest extends ActiveMasterTestBase {
+  /** Unless null, the nodes reply once it completes. */
+  private CompletableFuture<Boolean> nodeAvailability;
+
+  @Override
+  MasterEnvironment createEnvironment() {
+    MasterEnvironment stub = super.createEnvironment();
+    StorageClient nodes =
+        (address, trafficClass, request, timeout) ->
+            (nodeAvailability == null ? CompletableFuture.completedFuture(true) : nodeAvailability)
+                .thenCompose(_ -> stub.storageClient().call(address, trafficClass, request, timeout));
+    return new MasterEnvironment(stub.settings(), stub.loop(), stub.backgroundExecutor(), stub.random(), stub.stateMachine(), stub.journal(), nodes, stub.peerClient(), stub.peerServer(), stub.meterRegistry());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void refusesDropBehindSwapInFlight(int level) {
@@ -104,6 +122,37 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
     var _ = sendAdminRequest(fence);
 
     assertThat(executeCommit(createCommit()).getState()).isEqualTo(TransactionState.COMMITTED);
+  }
+
+  @Test
+  void stepsWaitForFirstHeartbeatsAfterFailover() {
+    createPartitions();
+    nodeAvailability = new CompletableFuture<>();
+    restartMaster(Duration.ZERO);
+
+    var reply =
+        sendCommand(
+            Command.newBuilder().addSteps(createAddPartition("r", 2)).addSteps(createAddPartition("s", 3)));
+    loop.runFor(Duration.ofMillis(100));
+    nodeAvailability.complete(true);
+    loop.runFor(Duration.ofSeconds(2));
+
+    assertThat(awaitOutcome(reply).getErrorMessage()).isEmpty();
+  }
+
+  @Test
+  void recoveryNeedsIdIfOneEntryDroppedNameTwice() {
+    createPartitions();
+    long lastId = listPartitions().getLast().id();
+    executeCommand(
+        Command.newBuilder().addSteps(createDrop("p")).addSteps(createRename("q", "p")).addSteps(createDrop("p")));
+    Command.Builder recovery = Command.newBuilder();
+    recovery.getRecoverBuilder().setKind(RecycledObject.Kind.PARTITION).setParentId(liveId).setName("p");
+
+    assertThat(executeCommand(recovery).getErrorMessage()).contains("Add the id");
+    recovery.getRecoverBuilder().setId(lastId);
+    executeCommand(recovery);
+    assertThat(listPartitions()).extracting(PartitionIndex.Entry::id).containsExactly(lastId);
   }
 
   private void createPartitions() {

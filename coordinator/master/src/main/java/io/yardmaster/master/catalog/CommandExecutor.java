@@ -2,6 +2,7 @@ package io.yardmaster.master.catalog;
 
 import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 
+import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -106,7 +107,8 @@ public final class CommandExecutor {
     return ((command.hasCreateTable() || command.hasAddPartitions() || command.hasTruncate())
             && nodes.hasUndecidedNodes())
         || (DynamicPartitioning.hasProperties(command.getCreateTable().getDefinition())
-            && coordinators.isMajorityTimePending());
+            && coordinators.isMajorityTimePending())
+ || command.getStepsList().stream().anyMatch(this::awaitsHeartbeats);
   }
 
   private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
@@ -193,6 +195,12 @@ public final class CommandExecutor {
         // After the records in flight, replay might accept the command, whose size is unchecked.
         throw new YardmasterException(
             ErrorCode.valueOf(expectedOutcome.getErrorCode()), expectedOutcome.getErrorMessage());
+      }
+      if (command.hasRecover() && JournalReplay.isAmbiguous(term.getHistory(), command.getRecover())) {
+        throw new YardmasterException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Several objects named '%s' were dropped together. Add the id from SHOW CATALOG RECYCLE BIN after the name"
+                .formatted(command.getRecover().getName()));
       }
       CatalogConflicts.checkKeptPartitions(requested, image);
       // A backup is part of a load, which a full catalog does not refuse.

@@ -85,6 +85,13 @@ public final class JournalReplay {
     }
   }
 
+  /** Returns whether replay cannot tell which of the objects to recover was dropped last. */
+  public static boolean isAmbiguous(History history, Command.Recover command) {
+    return new RecycleReplay(
+            new MetadataDelta(history, history.image().journalIndex(), /* timeMillis= */ 0))
+        .isAmbiguous(command);
+  }
+
   /**
    * Returns the result of replaying {@code record} as the next one, and changes nothing. Throws
    * {@code INTERNAL_ERROR} at a defect, so that the master fails one statement instead of stopping

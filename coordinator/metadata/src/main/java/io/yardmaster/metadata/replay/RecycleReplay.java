@@ -126,6 +126,17 @@ record RecycleReplay(MetadataDelta delta) {
     }
   }
 
+  /** Returns whether the last objects that {@code command} selects were dropped in one entry. */
+  boolean isAmbiguous(Command.Recover command) {
+    List<Long> dropIndexes =
+        delta.catalog.recycleBin().values().stream()
+            .filter(object -> isSelected(object, command))
+            .map(RecycledObject::getDropIndex)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    return dropIndexes.size() > 1 && dropIndexes.get(0).equals(dropIndexes.get(1));
+  }
+
   /** Does nothing if the object was recovered after the master saw it expire. */
   void purgeExpired(RecycledObject object) {
     if (object.equals(delta.catalog.recycleBin().get(object.getId()))) {

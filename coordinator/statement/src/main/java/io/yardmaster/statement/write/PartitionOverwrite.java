@@ -1,5 +1,7 @@
 package io.yardmaster.statement.write;
 
+import io.yardmaster.metadata.Catalog;
+import io.yardmaster.statement.support.TableName;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
 import io.yardmaster.metadata.Feature;
@@ -108,8 +110,11 @@ final class PartitionOverwrite implements AutoCloseable {
           .setPartitionId(copy.partitionId())
           .setNewName(copy.original().name());
     }
+    Catalog catalog = context.getImage().catalog();
+    Table table = catalog.getTable(tableId);
+    TableName name = new TableName(catalog.getDatabaseOf(table).name(), table.name());
     context.executeCommand(
-        Command.newBuilder().setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
+        Command.newBuilder().addResolvedTables(name.toResolvedTable(tableId)).setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
     copiesByOriginalId.clear();
   }
 
