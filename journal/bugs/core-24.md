@@ -7,8 +7,10 @@
   below its `min_free_bytes`, which no heartbeat reveals.
 - **Fix.** A disk above the watermark counts as 100% full for a minute after it has refused a clone with `DISK_FULL`, or until a clone
   succeeds (`DiskHeadroom`). A replica that has missed a load renews that refusal every second.
+- **Caused by the fix,** and found by its independent tester (a model): the relief filled three other nodes until they refused writes too.
+  A destination must now keep 1.5 times the free space of the refusing source.
 - **Cost.** A disk above the watermark that refuses only one large clone gives replicas away too.
-- **Test.** `NearlyFullDisksTest.relievesNodeThatRefusesWritesWithinUsageLimitOfOthers`. With four real nodes at 95.5%, the replica
-  had not moved after 20 s; now it moves in 2 s.
+- **Test.** `relievesRefusingNodeIfDestinationHasMoreFreeSpace` and `fillsNoDestinationToFreeSpaceOfRefusingNode` in `NearlyFullDisksTest`.
 - **Remains.** The master sees a refusal only after a load has committed without that node. It sees none if every loaded tablet of the
-  node has a second full replica.
+  node has a second full replica. A node with a higher `min_free_bytes` than the others is not relieved if they have as little free space,
+  which looks like the harmful case. So the first fix's test, `relievesNodeThatRefusesWritesWithinUsageLimitOfOthers`, is now expected to fail.

@@ -3,20 +3,20 @@ package io.yardmaster.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.yardmaster.rpc.StorageClient;
-import io.yardmaster.master.term.MasterEnvironment;
-import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.cluster.proto.AdminRequest;
+import io.yardmaster.master.term.MasterEnvironment;
 import io.yardmaster.metadata.PartitionIndex;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.JournalRecord;
 import io.yardmaster.metadata.proto.Outcome;
+import io.yardmaster.metadata.proto.RecycledObject;
 import io.yardmaster.metadata.proto.TransactionState;
 import io.yardmaster.protocol.Column;
 import io.yardmaster.protocol.KeyModel;
+import io.yardmaster.rpc.StorageClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,8 +32,19 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
     StorageClient nodes =
         (address, trafficClass, request, timeout) ->
             (nodeAvailability == null ? CompletableFuture.completedFuture(true) : nodeAvailability)
-                .thenCompose(_ -> stub.storageClient().call(address, trafficClass, request, timeout));
-    return new MasterEnvironment(stub.settings(), stub.loop(), stub.backgroundExecutor(), stub.random(), stub.stateMachine(), stub.journal(), nodes, stub.peerClient(), stub.peerServer(), stub.meterRegistry());
+                .thenCompose(
+                    _ -> stub.storageClient().call(address, trafficClass, request, timeout));
+    return new MasterEnvironment(
+        stub.settings(),
+        stub.loop(),
+        stub.backgroundExecutor(),
+        stub.random(),
+        stub.stateMachine(),
+        stub.journal(),
+        nodes,
+        stub.peerClient(),
+        stub.peerServer(),
+        stub.meterRegistry());
   }
 
   @ParameterizedTest
@@ -132,7 +143,9 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
 
     var reply =
         sendCommand(
-            Command.newBuilder().addSteps(createAddPartition("r", 2)).addSteps(createAddPartition("s", 3)));
+            Command.newBuilder()
+                .addSteps(createAddPartition("r", 2))
+                .addSteps(createAddPartition("s", 3)));
     loop.runFor(Duration.ofMillis(100));
     nodeAvailability.complete(true);
     loop.runFor(Duration.ofSeconds(2));
@@ -145,9 +158,16 @@ class CommandPreconditionTest extends ActiveMasterTestBase {
     createPartitions();
     long lastId = listPartitions().getLast().id();
     executeCommand(
-        Command.newBuilder().addSteps(createDrop("p")).addSteps(createRename("q", "p")).addSteps(createDrop("p")));
+        Command.newBuilder()
+            .addSteps(createDrop("p"))
+            .addSteps(createRename("q", "p"))
+            .addSteps(createDrop("p")));
     Command.Builder recovery = Command.newBuilder();
-    recovery.getRecoverBuilder().setKind(RecycledObject.Kind.PARTITION).setParentId(liveId).setName("p");
+    recovery
+        .getRecoverBuilder()
+        .setKind(RecycledObject.Kind.PARTITION)
+        .setParentId(liveId)
+        .setName("p");
 
     assertThat(executeCommand(recovery).getErrorMessage()).contains("Add the id");
     recovery.getRecoverBuilder().setId(lastId);

@@ -2,7 +2,6 @@ package io.yardmaster.master.catalog;
 
 import static io.yardmaster.metadata.TabletLayout.MAX_BUCKET_COUNT;
 
-import io.yardmaster.metadata.replay.JournalReplay;
 import io.yardmaster.common.CoordinatorSettings;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
@@ -27,6 +26,7 @@ import io.yardmaster.metadata.proto.PartitionDefinition;
 import io.yardmaster.metadata.proto.Placement;
 import io.yardmaster.metadata.proto.TableDefinition;
 import io.yardmaster.metadata.replay.AppliedEntry;
+import io.yardmaster.metadata.replay.JournalReplay;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -108,7 +108,7 @@ public final class CommandExecutor {
             && nodes.hasUndecidedNodes())
         || (DynamicPartitioning.hasProperties(command.getCreateTable().getDefinition())
             && coordinators.isMajorityTimePending())
- || command.getStepsList().stream().anyMatch(this::awaitsHeartbeats);
+        || command.getStepsList().stream().anyMatch(this::awaitsHeartbeats);
   }
 
   private void proposeCommand(CommandRecord request, Consumer<Outcome> callback) {
@@ -196,7 +196,8 @@ public final class CommandExecutor {
         throw new YardmasterException(
             ErrorCode.valueOf(expectedOutcome.getErrorCode()), expectedOutcome.getErrorMessage());
       }
-      if (command.hasRecover() && JournalReplay.isAmbiguous(term.getHistory(), command.getRecover())) {
+      if (command.hasRecover()
+          && JournalReplay.isAmbiguous(term.getHistory(), command.getRecover())) {
         throw new YardmasterException(
             ErrorCode.INVALID_ARGUMENT,
             "Several objects named '%s' were dropped together. Add the id from SHOW CATALOG RECYCLE BIN after the name"

@@ -21,6 +21,9 @@ final class DiskHeadroom {
   /** A replica's {@code size_bytes} excludes the space that its node preallocates for a clone. */
   private static final double CLONE_OVERHEAD_FACTOR = 1.125;
 
+  /** A node refuses writes somewhat above the free space that it reports afterwards. */
+  private static final double FREE_SPACE_MARGIN_FACTOR = 1.5;
+
   private record Refusal(long sizeBytes, long timeNanos) {}
 
   private final Term term;
@@ -49,6 +52,23 @@ final class DiskHeadroom {
     double addedBytes = (reservedBytesByNodeId.get(nodeId) + sizeBytes) * CLONE_OVERHEAD_FACTOR;
     return (getUsedBytes(nodeId, status) + addedBytes) * 100
         <= status.getDiskTotalBytes() * percent;
+  }
+
+  /**
+   * Returns whether a move would leave its destination with about as little free space as that at
+   * which its source refuses writes. Nodes usually have the same {@code min_free_bytes}.
+   */
+  boolean spreadsRefusal(long sourceNodeId, long destinationNodeId, long sizeBytes) {
+    NodeStatus source = nodes.getStatus(sourceNodeId);
+    long minFreeBytes = (long) (source.getDiskAvailableBytes() * FREE_SPACE_MARGIN_FACTOR);
+    return getUsedBytes(sourceNodeId, source) == source.getDiskTotalBytes()
+        && !hasRoom(
+            destinationNodeId,
+            sizeBytes,
+            100
+                - minFreeBytes
+                    * 100.0
+                    / Math.max(1, nodes.getStatus(destinationNodeId).getDiskTotalBytes()));
   }
 
   /** Returns 0 before the node's first heartbeat. */

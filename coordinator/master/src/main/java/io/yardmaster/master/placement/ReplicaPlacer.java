@@ -250,7 +250,8 @@ public final class ReplicaPlacer {
     long destinationNodeId = destination.getId();
     double limitPercent = getUsageLimitPercent(List.of(destination));
     double percent = getUsagePercent(sourceNodeId) > limitPercent ? limitPercent : getFillPercent();
-    if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)) {
+    if (!headroom.hasRoom(destinationNodeId, sizeBytes, percent)
+        || headroom.spreadsRefusal(sourceNodeId, destinationNodeId, sizeBytes)) {
       headroom.recordRefusal(destinationNodeId, sizeBytes);
       return false;
     }

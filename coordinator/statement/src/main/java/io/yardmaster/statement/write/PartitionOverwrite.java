@@ -1,9 +1,8 @@
 package io.yardmaster.statement.write;
 
-import io.yardmaster.metadata.Catalog;
-import io.yardmaster.statement.support.TableName;
 import io.yardmaster.common.ErrorCode;
 import io.yardmaster.common.YardmasterException;
+import io.yardmaster.metadata.Catalog;
 import io.yardmaster.metadata.Feature;
 import io.yardmaster.metadata.Partition;
 import io.yardmaster.metadata.PartitionIndex;
@@ -11,6 +10,7 @@ import io.yardmaster.metadata.Table;
 import io.yardmaster.metadata.proto.Command;
 import io.yardmaster.metadata.proto.Staging;
 import io.yardmaster.statement.session.StatementContext;
+import io.yardmaster.statement.support.TableName;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
@@ -114,7 +114,10 @@ final class PartitionOverwrite implements AutoCloseable {
     Table table = catalog.getTable(tableId);
     TableName name = new TableName(catalog.getDatabaseOf(table).name(), table.name());
     context.executeCommand(
-        Command.newBuilder().addResolvedTables(name.toResolvedTable(tableId)).setReplacePartitions(command).setReplacesAllRows(replacesAllRows));
+        Command.newBuilder()
+            .addResolvedTables(name.toResolvedTable(tableId))
+            .setReplacePartitions(command)
+            .setReplacesAllRows(replacesAllRows));
     copiesByOriginalId.clear();
   }
 

@@ -51,6 +51,33 @@ class NearlyFullDisksTest extends ScriptedFixture {
   }
 
   @Test
+  void relievesRefusingNodeIfDestinationHasMoreFreeSpace() {
+    voters.forEach(node -> node.getModel().setDiskUsagePercent(97));
+    NodeHost added = addUsedNode(95);
+    voters.getFirst().getModel().setMinFreePercent(4);
+
+    assertLoadBecomesVisible();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).containsExactlyInAnyOrder(voters.get(1), voters.get(2), added);
+  }
+
+  @Test
+  void fillsNoDestinationToFreeSpaceOfRefusingNode() {
+    voters.forEach(node -> node.getModel().setDiskUsagePercent(94));
+    NodeHost added = addUsedNode(92);
+    voters.getFirst().getModel().setMinFreePercent(7);
+
+    assertLoadBecomesVisible();
+    scheduler.runFor(SETTLE_TIME);
+
+    assertThat(listVoterHosts()).doesNotContain(added);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CORE-24: no heartbeat reveals that the destination has a lower min_free_bytes",
+      withExceptions = AssertionError.class)
   void relievesNodeThatRefusesWritesWithinUsageLimitOfOthers() {
     voters.forEach(node -> node.getModel().setDiskUsagePercent(96));
     NodeHost added = addUsedNode(96);
