@@ -9,8 +9,8 @@
   not know such a request, so it needs level 3.
 - **Caused by the fix,** and found by its independent tester (a model). Steps did not wait for the first heartbeats after a failover; now they do.
   Two partitions that one statement drops under one name have no order, so `RECOVER` chose the wrong one. It now asks for the id.
-- **Cost.** All commits wait for two journal round trips during a statement with several such clauses, and for its preview:
-  8.6 s for 9,000 clauses on a busy machine. What a clause purges does not yet count as free for the limits of a later one.
+- **Cost.** All commits wait for two journal round trips during a statement with several such clauses, and for its preview.
+  That took 9 to 12 s for 9,000 clauses on a busy machine, so a request has at most 500. What a clause purges does not yet count as free for the limits of a later one.
 - **Test.** `replacement.test`, `CommandPreconditionTest`.
 - **Remains.** Commands for temporary partitions carry ids and versions, which do not exist before an earlier clause has been replayed. A clause
   that depends on one therefore starts a second request, as every clause does below level 3. The error then names the applied clauses, with a

@@ -163,13 +163,12 @@ public final class AlterTableStatement {
     List<String> partitionNames = List.of(decodeIdentifier(change.identifier()));
     batch.flushIfChanged(partitionNames);
     boolean ifExists = change.ifExists() != null;
+    List<Command.Builder> commands = new ArrayList<>();
     Errors.ignoreErrorsIf(
         ifExists,
-        () ->
-            addCommand(
-                getTemporaryPartitions().decodeDrop(change).setConditional(ifExists),
-                partitionNames),
+        () -> commands.add(getTemporaryPartitions().decodeDrop(change)),
         ErrorCode.PARTITION_NOT_FOUND);
+    commands.forEach(command -> addCommand(command.setConditional(ifExists), partitionNames));
   }
 
   private void replacePartitions(SqlParser.ReplacePartitionsContext change) {

@@ -20,6 +20,9 @@ import java.util.TreeSet;
  * depends on. Without {@link Feature#COMMAND_STEPS}, each command is a request.
  */
 final class ClauseBatch {
+  /** All commits wait while the master previews a request. */
+  private static final int MAX_STEP_COUNT = 500;
+
   private record Step(int clauseNumber, Command command) {}
 
   private final StatementContext context;
@@ -56,6 +59,9 @@ final class ClauseBatch {
   void addCommand(Command command, List<String> partitionNames) {
     pendingSteps.add(new Step(clauseNumber, command));
     pendingPartitionNames.addAll(partitionNames);
+    if (pendingSteps.size() == MAX_STEP_COUNT) {
+      flushSteps();
+    }
   }
 
   /** Makes the statement's snapshot current for {@code partitionNames}. */
