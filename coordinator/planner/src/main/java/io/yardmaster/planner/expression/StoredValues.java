@@ -69,7 +69,11 @@ public final class StoredValues {
 
   private static List<Expr> removeCasts(List<Expr> values) {
     return values.stream()
-        .map(value -> Expressions.isCallTo(value, "cast") ? ((Expr.Call) value).arguments().getFirst() : value)
+        .map(
+            value ->
+                Expressions.isCallTo(value, "cast")
+                    ? ((Expr.Call) value).arguments().getFirst()
+                    : value)
         .toList();
   }
 
@@ -77,6 +81,8 @@ public final class StoredValues {
     return new Expr.Call(
         function,
         Types.createDecimal(Types.MAX_DECIMAL_PRECISION, scale),
-        operands.stream().map(operand -> operand.castTo(Coercions.toDecimal(operand.type()))).toList());
+        operands.stream()
+            .map(operand -> operand.castTo(Coercions.toDecimal(operand.type())))
+            .toList());
   }
 }
