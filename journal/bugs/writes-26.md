@@ -7,10 +7,9 @@
 **Cause.** As in Doris, such a quotient is a DOUBLE. [CLIENTS-26](clients-26.md) covered only decimal quotients.
 
 **Fix.** If `SET`, `VALUES` or the outermost select list of an INSERT gives it to an integer or DECIMAL column, it is computed exactly and
-rounded once. So is its sum, difference or product with an integer, if no operand exceeds BIGINT: `a / b + n` becomes `(a + n * b) / b`.
-That rewrite stops at one operator, because a second could overflow the dividend's 38 digits and fail a statement that works.
+rounded once.
 
-**Remains.** Inside any other expression, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
+**Remains.** Inside a larger expression, an inner query, a set operation, under DISTINCT, or as a group or sort key, it is the DOUBLE that docs/sql.md
 describes. `DIV`, or a CAST of the dividend to DECIMAL, is exact everywhere.
 
-**Test.** `quotients.test`, `AnswerKnownIssuesTest.storesNestedIntegerQuotientExactly`. `storesDeeplyNestedIntegerQuotientExactly` is expected to fail.
+**Test.** `quotients.test`. `AnswerKnownIssuesTest.storesNestedIntegerQuotientExactly` is expected to fail.

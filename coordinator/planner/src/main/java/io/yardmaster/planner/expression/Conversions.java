@@ -53,7 +53,10 @@ public final class Conversions {
       return convertValue(callDefinition("strip zero fraction", convertToString(value)), target);
     }
     if (Types.isTemporal(target) && !Types.isTemporal(source)) {
-      return TemporalCasts.createCast(TemporalCasts.FUNCTION, value, target);
+      return callDefinition(
+          "check date format",
+          TemporalCasts.createPlaceholder(value, target),
+          convertToString(value));
     }
     if (HexLiterals.isHexLiteral(value)) {
       return HexLiterals.toNumber(value).castTo(target);
@@ -105,7 +108,7 @@ public final class Conversions {
         SqlTypes.eraseType(SqlTypes.LARGEINT));
   }
 
-  static Expr convertToString(Expr value) {
+  private static Expr convertToString(Expr value) {
     int digitCount = SqlTypes.getFractionDigits(value.type());
     boolean isVariable = digitCount == SqlTypes.VARIABLE_FRACTION_DIGITS;
     Expr digits = createConstant((long) digitCount);
@@ -121,7 +124,7 @@ public final class Conversions {
   }
 
   /** The definitions of conversions neither read the session nor evaluate an argument. */
-  static Expr callDefinition(String name, Expr... arguments) {
+  private static Expr callDefinition(String name, Expr... arguments) {
     return new FunctionResolver(Slots.createEmpty()).resolveCall(name, arguments);
   }
 }
