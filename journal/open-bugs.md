@@ -11,12 +11,11 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA7](bugs/ra7.md) | The only voter drops damaged last entries that reached no node. | They look like a torn write. | `waitsForOperatorIfZeroedEndOfLogHeldDefinition` |
 | [JOURNAL-12](bugs/journal-12.md), [JOURNAL-16](bugs/journal-16.md) | Outdated voters that have no loss report can truncate a restored disk. | Its entries look uncommitted. | `currentDiskRestoredBeforeLossReportKeepsItsEntries` |
 | [CORE-6](bugs/core-6.md) | A journal that began below level 3 accepts a short foreign log without an identity. | It looks like a lagging member. | `observerWithForeignDiskWithoutIdentityIsRefilled` |
-| [HISTORY-13](bugs/history-13.md) | The term of a forgotten forced recovery counts as an order if all nodes are silent or fenced. | Only read; no fix tried. | none |
 | [HISTORY-15](bugs/history-15.md) | An observer that missed a loss report can skip an entry after the restore, until the digest stops it. | It cannot tell two leaders of one term apart. | none |
 | [RB9](bugs/rb9.md) | A diverged coordinator serves until the next digest. | No fix tried: a digest hashes the whole image. | `stopsDivergedCoordinatorBeforeNextSampleInterval` |
 | [RC11](bugs/rc11.md) | A replay defect that needs another record in flight would stop every coordinator. | No fix tried: the preview has only the committed state, and no such defect is known. | none |
 | [RC16](bugs/rc16.md) | A failover restarts the copy of a snapshot. Labels take disk space for ever. | Another master has other files. | none |
-| [JOURNAL-11](bugs/journal-11.md) | The first voter of a grown cluster repairs a damaged snapshot only once another reaches it. | It cannot know of them. | none |
+| [JOURNAL-11](bugs/journal-11.md) | The first voter of a grown cluster repairs a damaged snapshot only once another reaches it. | It cannot know of them. | `unreachedFirstVoterOfGrownClusterFindsLeader` |
 | [CORE-14](bugs/core-14.md) | The wrong clock of an only voter drops dynamic partitions early. | There is no second clock. | `onlyVoterKeepsPartitionsAfterClockJump` |
 | **Recovery and cut-over** | | | |
 | [RA5](bugs/ra5.md), RB7, RD2 | A recovery loses later labels, pre-commits, accounts and definitions. | No fix is possible: the nodes hold no trace. | `laterLabelStaysTaken`, `laterPrecommitIsKept`, `laterRevocationIsKept` |
@@ -24,12 +23,10 @@ monitoring, and memory estimates that no run has shown to fail.
 | [OPERATOR-24](bugs/operator-24.md) | A survivor that missed only DDL passes for current. | As for RA5. | `refusesAVoterThatMissedOnlyDefinitions` |
 | [RA2](bugs/ra2.md) | A recovery frees the label of a pre-commit that has only its backup. | An aborted load leaves the same state. | `recoveryKeepsPrecommitThatHasOnlyItsBackup` |
 | [OPERATOR-11](bugs/operator-11.md), [RUNBOOK-14](bugs/runbook-14.md) | Nodes that are not named, or do not answer, are not considered. | No fix tried: nothing else names a node, and requiring all would let a dead one block the export. | `refusesToEmptyAPartitionOnAnUnnamedNode` |
-| [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | none |
+| [OPERATOR-19](bugs/operator-19.md) | With one replica, a purged table stops a recovery. | It looks like a lost tablet. | `recognizesPurgedPartitionWithOneReplica` |
 | [OPERATOR-32](bugs/operator-32.md) | Of the replaced copies of a table in the recycle bin, only the last 8 keep inherited labels in an export. | All of them would need a new manifest format. | `exportsLabelForEveryRecycledSuccessor` |
-| [OPERATOR-36](bugs/operator-36.md) | The type that an operator gives a later column is not checked. | No fix tried. | `refusesALaterColumnWithAWrongType` |
 | [OPERATOR-37](bugs/operator-37.md) | A later column after 32 unwritten ones is not reported. | No call lists a rowset's columns. | `reportsALaterColumnAfter32UnusedIds` |
 | [OPERATOR-10](bugs/operator-10.md), [RUNBOOK-13](bugs/runbook-13.md) | Ids repeat after 128 recoveries from one manifest. | No fix tried: the cycle keeps txn_ids exact as JSON numbers. | `allocatesOtherIdsAfter128Recoveries` |
-| [OPERATOR-3](bugs/operator-3.md) | A concurrent snapshot can fail `export --allow-stale`. | No fix tried: the command reads another process's files, and can be repeated. | none |
 | [RUNBOOK-5](bugs/runbook-5.md) | An adoption accepts a wrong ascending bucket order of pre-committed rows. | No fix is possible: no call reads staged rows. | `reportsAWrongAscendingBucketOrderOfPrecommittedRows` |
 | [RB8](bugs/rb8.md) | An adoption accepts missing labels, and two swapped columns of one definition. | No fix is possible: the nodes hold neither labels nor names. | `reportsSwappedColumnsOfOneDefinition` |
 | [RUNBOOK-6](bugs/runbook-6.md) | Without `bootstrap_for_adoption`, a cluster is ready before its adoption. | No fix is possible: it equals a new cluster. | `isNotReadyBeforeAdoptionWithDefaultSettings` |
@@ -47,38 +44,39 @@ monitoring, and memory estimates that no run has shown to fail.
 | [WRITES-1](bugs/writes-1.md) | Concurrent statements on several coordinators, and repair, can exceed a node's budget of delete predicates. | No fix tried: each coordinator reserves in its own memory, and repair does not read the budget. | none |
 | [WRITES-4](bugs/writes-4.md) | A repeated attempt reports `NumberLoadedRows` 0. | It reads no rows. | `reportsRowCountOfEarlierAttempt` |
 | [WRITES-16](bugs/writes-16.md) | Loads of the Kafka connector wait while others fill the spool. | No fix tried: the spool knows neither tables nor users. | `repeatsLoadWhileOtherLoadsFillSpool` |
-| [REVIEW-2](bugs/review-2.md) | An LZ4 frame with an empty uncompressed block is refused. | The decoder takes it for the end mark. | `readsLz4RowsAfterEmptyUncompressedBlock` |
-| [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | none |
+| [WRITES-30](bugs/writes-30.md) | Spark's `doris.sink.max-retries` loses a batch after a lost connection, on another host, or without a generated label. | The connector's retry then looks like a valid batch. | `refusesRetryWithoutCookie` |
 | [WRITES-33](bugs/writes-33.md) | A retry lacks the removal notice if its table was truncated between two swaps and has new loads. | Those may be a copy of its rows. | `reportsTruncationBetweenSwapsAfterNewLoad` |
+| [WRITES-37](bugs/writes-37.md) | In a load's header, a field beside an unquoted number is a DOUBLE in `greatest`, and NULL if it is a date. Row comparisons compare text. | The other forms are fixed; no fix tried for these. | `keepsDigitsInGreatestOfFieldAndNumber`, `comparesDateFieldWithNumber` |
+| [CLIENTS-45](bugs/clients-45.md) | JSON rows that have a nullable UNIQUE key under an unrelated name replace each other. | A valid batch that omits NULLs can have the same body. | `MissingKeyTest` |
+| [HISTORY-20](bugs/history-20.md) | A failed ALTER TABLE keeps the clauses before a dependent one on temporary partitions, and below level 3 all earlier ones. | The later command needs ids that replay assigns. | `PartialAlterTest` |
 | **Answers and clients** | | | |
 | [RB5](bugs/rb5.md), [REVIEW-11](bugs/review-11.md) | Comparisons of quotients are not transitive. Some expressions overflow from 1e22. | No transitive rule keeps the other equalities. | `comparesQuotientsTransitively`, `roundsLargeAverageOfView` |
 | [CLIENTS-6](bugs/clients-6.md) | An expression with more than 38 digits is a DOUBLE. | The frozen engine has no wider type. | `computesWithDecimalOfMoreThan38Digits` |
-| [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | none |
-| [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | none |
+| [WRITES-26](bugs/writes-26.md) | Inside a larger expression or an inner query, a quotient of large integers is a DOUBLE. | It is the documented type. | `storesNestedIntegerQuotientExactly` |
+| [SQL-25](bugs/sql-25.md) | Without a filter on the correlated columns, a subquery's domain scans the whole outer table. | No fix tried. | `appliesEnclosingFilterToDomain` |
 | [SQL-26](bugs/sql-26.md) | A correlated subquery can fail for rows that a LIMIT or an outer filter excludes. | No fix tried. | `evaluatesSubqueryOnlyForRowsWithinLimit` |
-| [SQL-32](bugs/sql-32.md) | A cheap string expression over a correlated CTE is refused as too costly. | No fix tried. | none; the long `GeneratedQueryTest` fails |
-| [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md), [SQL-31](bugs/sql-31.md) | With an outer filter by `<=>`, or on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | none |
+| [SQL-36](bugs/sql-36.md) | The Unix time of a text with an offset can depend on the session's zone. | No fix tried. | `computesUnixTimeFromOffset` |
+| [SQL-46](bugs/sql-46.md) | A correlated `NOT IN` takes quadratic time if its column has NULLs. | No fix tried: the other plan is quadratic for few correlation keys. | `CorrelatedNotInTest` |
+| [SQL-29](bugs/sql-29.md), [SQL-30](bugs/sql-30.md) | With an outer filter on other columns only, a correlated aggregate can exceed a node's memory. | Row counts do not tell which side has fewer keys. | `holdsOnlySelectedInnerKeys`, `groupsOnlySelectedInnerRows` |
 | [RE8](bugs/re8.md) | `LOCK TABLES` stops no load. | A refusal was built and undone. | `keepsRowsOfLockedTable` |
 | [RD3](bugs/rd3.md) | Wrong passwords lock out their user at that address. | No fix is possible without unlimited guessing. | `acceptsCorrectPasswordBesideFailedLogins` |
 | [RD4](bugs/rd4.md) | A manifest and the cluster secret give unsalted verifiers. | No fix is possible: a coordinator has no other input. | `clusterSecretRevealsNoUnsaltedVerifier` |
 | [CLIENTS-8](bugs/clients-8.md) | Aborted loads can narrow down a hidden sum. | Hiding it would mean accepting the overflow. | `precommitStatusRevealsNoBoundOfStoredSum` |
 | [CLIENTS-18](bugs/clients-18.md) | On a partitioned coordinator, a replaced password still runs statements that need no master. | No fix tried: refusing all logins without a master would lock out operators. | `partitionedCoordinatorRefusesReplacedPassword` |
-| [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | none |
+| [cursor-memory](bugs/cursor-memory.md) | Many connections that leak cursors use up their user's share. | No fix tried. | `leavesSessionMemoryBesideManyLeakingConnections` |
 | [REVIEW-6](bugs/review-6.md) | A long statement other than a query keeps its full permit. | No fix tried: only a query's syntax tree has its own reservation. | none |
 | **Nodes and repair** | | | |
 | [RB6](bugs/rb6.md) | A lost disk that returns before its replica is rebuilt can serve discarded rows. | Two fixes cover the other cases. | `replicasAreRetiredBeforeDiscardIsVisible` |
-| [Cloned rowsets](bugs/cloned-rowsets.md) | Loads are refused for about a minute after two replicas of a young, busy tablet have moved. | No fix tried. | `loadsContinueWhileMajorityIsDecommissioned` |
+| [Cloned rowsets](bugs/cloned-rowsets.md) | Until a moved replica of a young, busy tablet is compacted, loads with a version of their own get retryable refusals. With a `max_rowset_count` below 500, two such moves can stop all loads. | Promotions now wait, but no reply reveals the limit. Admission by a majority of the replicas was not tried. | `admitsUngroupedLoadBesideUncompactedClones`, `loadsContinueWhileMajorityIsDecommissioned` |
 | [RA8](bugs/ra8.md) | The background check skips a partition during a failover, and compares no DOUBLE sums. | No fix tried: no progress is stored, and compaction can round such sums differently. | `reportsAReplicaWithAnotherDoubleSum` |
 | [RC1](bugs/rc1.md), RE1 | The default limits do not protect small node heaps. | The frozen protocol reports no heap size. | `protectsSmallNodesWithTheDefaultLimit` |
 | [RC2](bugs/rc2.md) | A string search outlives its query by seconds. | The frozen node finishes its batch. | `endsSearchesBelowTheLimitWithTheirQuery` |
 | [RC13](bugs/rc13.md) | Compaction takes the space that is left for loads. | Two policies failed; the frozen node decides. | `acceptsLoadsWhileLiveRowsFitTheDisk` |
-| [CORE-7](bugs/core-7.md) | Loads can take a small disk above its watermark until it is relieved. | The later size of a partition is unknown. | none |
+| [CORE-7](bugs/core-7.md) | Loads can take a small disk above its watermark until it is relieved. | The later size of a partition is unknown. | `relievesDiskBeforeLoadsExceedWatermark` |
 | [CORE-16](bugs/core-16.md) | The backup of a pre-commit is never split or rebalanced. | No fix tried: a backup is temporary. | `placesBackupOutsidePartitionWithNearlyFullDisk` |
 | [CORE-18](bugs/core-18.md) | Lost large replies are noticed only after they have delayed a call. | No fix tried: nodes count each large probe as a failed fragment. | `reportsIdleCoordinatorThatLosesLargeReplies` |
-| [CORE-20](bugs/core-20.md) | A node that cannot take a replica can still set the disk limit for its move. | Only read. | none |
-| [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | none |
-| [CORE-23](bugs/core-23.md) | A coordinator that reaches no node stays ready if every other one misses a node too. | The alternative can make all unready. | `coordinatorWithoutRouteIsUnreadyIfOthersMissOneNode` |
-| [CORE-24](bugs/core-24.md) | A full node is not always relieved if all disks are above the watermark. | No fix tried. | none |
+| [follower-minority-links](bugs/follower-minority-links.md) | A load on a follower that cannot reach a tablet's majority waits for its timeout. | An overloaded node fails probes too. | `endsLoadOnFollowerWithoutRouteToMajorityOfTablet` |
+| [CORE-24](bugs/core-24.md) | If all disks are above the watermark, a node that is full below 98.75% can keep its replicas if each loaded tablet has a second full one, or if the others have as little free space. | The fix needs a refused clone, and a failed load causes none. No reply reveals `min_free_bytes`. | `relievesMajorityThatRefusesWritesWithinUsageLimitOfOthers`, `relievesNodeThatRefusesWritesWithinUsageLimitOfOthers` |
 | [RE2](bugs/re2.md) | A node obeys the old master until it sees the new epoch, which changes no data. | No fix is possible: the frozen node has no lease. | none |
 | [RB1](bugs/rb1.md), [RC17](bugs/rc17.md) | Three checker violations, and elections that slowed down in a soak, are unexplained. | RB1 was reproduced in part, as reads that hung. | none |
 | [RA10](bugs/ra10.md), [RC15](bugs/rc15.md) | The fixes for corrupt replicas, and for refusals on 1,000 nodes, are unproven. | Neither was reproduced. | none |
@@ -86,6 +84,7 @@ monitoring, and memory estimates that no run has shown to fail.
 | [RA2](bugs/ra2.md), RA3, [RC6](bugs/rc6.md), RE3 | A staged pre-commit regains no lost copy, also before a final cut-over. | No call reads staged rows. | `keepsStagedPrecommitAtLevelTwo` |
 | [JOURNAL-14](bugs/journal-14.md) | An old disk that lacks such a pre-commit passes. | An interrupted load leaves the same rowsets. | `waitsForOperatorWithDiskFromBeforePrecommitWithoutBackup` |
 | [RE5](bugs/re5.md) | At level 1, a retry across a swap gets `LABEL_EXISTS`. | Replay must equal that of release 0.1.0. | `recognizesRetryAcrossSwapAtLevelOne` |
+| [SQL-33](bugs/sql-33.md) | The views of a renamed database read the tables under its former name. | The fix needs level 3. | `renamesDefaultDatabaseAtLevelTwo` |
 | [JOURNAL-6](bugs/journal-6.md), [LEADS-2](bugs/leads-2.md), [LEADS-5](bugs/leads-5.md), [HISTORY-7](bugs/history-7.md), [OPERATOR-16](bugs/operator-16.md) | After swaps, `CLEAN LABEL` can release a live label, or a second table answers for it. A retry learns wrongly whether an overwrite, a truncation or a recovery has removed its rows. | The fixes need level 3. | `keepsInheritedLabelAfterReleaseAtLevelTwo`, `sharedStagingTableCarriesNoLabelToSecondTableAtLevelTwo`, `overwrittenPartitionKeepsItsLabelsUntilTruncationAtLevelTwo`, `labelOfSharedTransactionFollowsItsOwnPartitionsAtLevelTwo`, `VersionOneRecoveredStateTest` |
 | [CLIENTS-2](bugs/clients-2.md), [CLIENTS-7](bugs/clients-7.md), [CORE-13](bugs/core-13.md), [HISTORY-8](bugs/history-8.md), [LEADS-3](bugs/leads-3.md), [OPERATOR-2](bugs/operator-2.md), [RA4](bugs/ra4.md), [WRITES-18](bugs/writes-18.md) | A column's former name loads NULL. A dropped user's connection takes over a new account. An earlier master's quarantine stays. A wrong clock ends an overwrite. An interrupted `CREATE TABLE AS SELECT` leaves an empty table. A forced recovery reissues ids. A pre-commit from level 1 can commit into the recycle bin. | The fixes need a higher level. | `laterLoadReadsFormerNameAtLevelTwo`, `LevelTwoAccountTest`, `LevelTwoQuarantineTest`, `temporaryPartitionSurvivesClockSkewAtLevelTwo`, `dropsOnlyUnloadedTablesOfClosedIdBlockAtLevelTwo`, `dropsTableThatIsCreatedAfterItsLoaderWasAbortedAtLevelTwo`, `skipsForgottenIdsAtLevelTwo`, `abortsPrecommitWhosePartitionAnEarlierReleaseDropped` |
 | [OPERATOR-4](bugs/operator-4.md), [OPERATOR-7](bugs/operator-7.md), [OPERATOR-9](bugs/operator-9.md), [OPERATOR-27](bugs/operator-27.md), [OPERATOR-28](bugs/operator-28.md), [OPERATOR-29](bugs/operator-29.md) | Manifests below version 3 omit what DDL did to labels, temporary partitions, the journal index and former names. From version 1, a range that starts at the minimum can also accept NULL. | Released readers refuse unknown fields. In version 1, Doris prints a range that includes NULL the same way. | `VersionOneRecoveredStateTest`, `refusesAVoterThatEndsBeforeABackupOfVersionTwo`; none for the range |
